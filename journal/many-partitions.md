@@ -49,7 +49,19 @@ Prefetching is now a fifth of the loop's time. A replica's objects cover about 8
 | One node, `bytes`: MB/s, with the WAL's copy overlapping its writes | 1,177; 1,936; 1,619 | 1,695; 1,457; 1,923 |
 | One leader at 30 ms through a proxy: MB/s, from the CPU time | 488; 617; 558 | 596; 441; 565 |
 
-**One core loop so carries about half of the 100,000 records/s that a node of 30 gets at 1 GB/s, if every batch has one record.** That reverses the earlier decision: this load
+A second campaign had 5bf9be2 and d56f358, with all changes and with the features that landed meanwhile. The host withheld the cores for 189, 14 and 68 s before, and 101, 2 and 47 s after.
+
+| Workload | Before | After |
+| --- | --- | --- |
+| `spread`: thousand records/s | 36; 55; 55 | 30; 68; 64 |
+| One node, `batches`: thousand/s; the aim is 712 | 349; 599; 662 | 505; 553; 525 |
+| One node, `bytes`: MB/s; the aim is 2,720 | 1,171; 2,242; 2,502 | 2,180; 2,151; 1,668 |
+
+In the two better pairs `spread` gained 16 and 24%, but `batches` lost 8 and 21%, and `bytes` 4 and 33%. So overlapping the WAL's writes has no measured gain. The loss of `batches` is not explained,
+and did not recur on the shared machine at a load average of 20: 436, 432 and 414 thousand/s became 448, 489 and 429. There the core loop had 19% of the samples before and 18% after, of which
+prefetching the ready replicas took 1.2 points, and no function of the new features reached 0.3. `bytes` was not repeated.
+
+**One core loop so carries at most two thirds of the 100,000 records/s that a node of 30 gets at 1 GB/s, if every batch has one record.** That reverses the earlier decision: this load
 needs several consensus loops, or batches of two records or more.
 
 ## Peer sockets

@@ -31,6 +31,23 @@ made 106 MB of WAL and, with the buffered rest, 106 MB of segments. So only writ
 Neither of the first two helps a large cluster, whose default clients send batches of a few records. A node with its own disk of this speed is limited to 1 GB/s of stored
 bytes, and a node of 30 that take 1 GB/s with three replicas stores 100 MB/s. So the second write stays.
 
+## Small nodes and replays, beside 00061e2
+
+The two ran alternately on the shared machine, at a load average that fell from 89 to 24. Small nodes are three, with TLS and a reader.
+
+| Measure | 00061e2 | 08b06de or later |
+| --- | --- | --- |
+| One core, 2,300 requests/s: µs of CPU time per request | 649; 631; 624 | 586; 570; 581 |
+| p50, ms | 0.86; 0.79; 0.64 | 0.84; 0.77; 0.98 |
+| Idle: % of a core for all three, over 3 s | 2.2; 2.0; 2.2 | 2.2; 3.1; 2.5 |
+| Two cores: the same three | 687; 711; 657 | 598; 642; 626 |
+| | 0.86; 0.86; 0.60 | 0.75; 0.82; 0.65 |
+| | 2.7; 2.6; 2.6 | 2.4; 2.6; 4.1 |
+| Replay of 3 GB from one node on tmpfs, MB/s | 4,180; 3,877; 3,524 | 4,309; 4,469; 4,065 |
+
+The idle cost was higher in four of six pairs by more than 1%, and was not traced. Eight nodes on a quiet machine had taken 18 to 25% more CPU time than 00061e2. One pair of profiles under
+that load at half its rate, on the shared machine, had 18,200 samples against 20,100 and no new cost. So that rise is neither explained nor shown to be gone.
+
 ## Other paths
 
 Three nodes on a shared machine with a load average of 100 to 230, so the rates are lower bounds.
