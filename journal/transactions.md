@@ -53,7 +53,30 @@ With all enabled, 1,723 seeds pass, with over 17,000 commits and 9,000 aborts. T
 | The Java client for 72 s, and Streams for 5 minutes, on a node that is isolated from its peers | A failed registration got NOT_ENOUGH_REPLICAS, which refreshes no metadata | NOT_LEADER_OR_FOLLOWER. A node without controller contact also disconnects, or five pipelined requests wait 4.5 s each |
 | librdkafka 2.14, without a limit, after a node leaves | It keeps the decommissioned broker as the group's coordinator, and looks for another only when a connection changes its state (`rdkafka_coord.c`) | A departing node redirects TxnOffsetCommit. An idle producer sends none, so the node closes a connection that is silent for 3 s after AddOffsetsToTxn |
 
-## Measurements
+## Latency beside Kafka
+
+The target is half of durable Kafka's time, and no more than default Kafka's, at p50 and p99. It holds in every round of both protocols.
+Kafka's older protocol is its faster one, so that is the comparison to quote: churnlog takes 26 to 28% of durable Kafka's p50, and 31 to 64% of default Kafka's.
+Why Kafka's current protocol (KIP-890) is so much slower than its older one was not examined.
+
+    bench/peers/run.sh --workloads transaction,old-transaction --groups 10 --duration 6s --warm-up 1s --jvm-warm-up 15s
+
+Commit d56f3586 ran three rounds on a 32-core virtual machine that ran nothing else, but whose host was busy in the first round of each protocol. Each system has
+six processes on loopback, 5 replicas and no TLS. A franz-go producer runs one transaction at a time, with 1 KiB for each of ten partitions, a pause of 10 ms between
+transactions and a retry backoff of 1 ms. The time is from the transaction's start until a `read_committed` reader has all its records.
+
+Each cell has p50 / p99 in ms, and the number of transactions. The samples are small, so p99 is near the maximum.
+
+| Protocol | Round | churnlog | Durable Kafka | Default Kafka |
+| --- | --- | --- | --- | --- |
+| Older | 1 | 29.1 / 36.5 (149) | 110 / 261 (42) | 47 / 73 (101) |
+| Older | 2 | 18.7 / 21.8 (205) | 67 / 92 (77) | 29 / 51 (149) |
+| Older | 3 | 18.4 / 22.5 (207) | 72 / 105 (73) | 60 / 91 (85) |
+| Current | 1 | 11.8 / 42.3 (207) | 150 / 181 (36) | 110 / 148 (49) |
+| Current | 2 | 8.9 / 12.4 (309) | 144 / 167 (40) | 107 / 142 (50) |
+| Current | 3 | 9.0 / 19.0 (300) | 148 / 162 (39) | 126 / 152 (46) |
+
+## Other measurements
 
 All are from one busy machine.
 
