@@ -1,5 +1,5 @@
 // Command churnlog-faults runs a local churnlog cluster under faults and load, checks
-// what the clients observed, and prints a JSON summary. See docs/guarantees.md.
+// what the clients observed, and prints a JSON summary. See docs/testing.md.
 //
 // The exit status is 0 if the run passes, 1 if it does not, and 2 for a usage error.
 package main

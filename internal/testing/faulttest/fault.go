@@ -41,7 +41,7 @@ type fault struct {
 	losesVoter, needsAllVoters bool
 }
 
-// faults is documented in docs/guarantees.md.
+// faults is documented in journal/fault-harness.md.
 var faults = []fault{
 	{name: "rebuild", class: classChurn, inject: (*injection).rebuildNode},
 	{name: "restore-removed", class: classChurn, inject: (*injection).restoreRemovedNode},
