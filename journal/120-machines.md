@@ -1,6 +1,6 @@
 # 120 machines
 
-[docs/scaling.md](../docs/scaling.md#120-machines) has the method and the figures of runs A, B and C. They shared one set of
+[The last section](#runs-of-the-first-release) has the method and the figures of runs A, B and C. They shared one set of
 machines, held for 42 minutes. Each run had a newer commit, so they are not repetitions.
 
 ## Rehearsal on nine machines
@@ -93,3 +93,93 @@ appends took up to 27 s. That was before slow nodes handed over.
   samples are missing.
 - `CHURNLOG_ADMIN` made all 16 shares poll the status twice a second, in all runs. The figures include that load, and `load.sh` now unsets the variable.
 - 120 empty nodes were members 0.6 s after `init`, and 400 partitions were balanced 1.7 s later.
+
+## Runs of the first release
+
+These runs had injected delay and no linger.
+
+![Append latency during run C](../docs/120-machines.svg)
+
+No run lost, duplicated, reordered or altered a record, and no send failed.
+
+| Run | Commit | Content | Acknowledged, and checked by 4 readers | Reread at the end | `verify` |
+| --- | --- | --- | --- | --- | --- |
+| A | 520e597 | Failures, on volumes that lose unsynced writes | 20,444,719 | all | not run |
+| B | 4749f69 | Churn | 42,369,225 | the last 7 minutes | passed |
+| C | ae91511 | Both | 52,277,631 | the last 7 minutes | passed |
+
+### Churn
+
+Latencies are in ms, and each cell has runs B and C.
+
+| Phase | p50 | p99 | p99.9 | Worst delay | To a reader, p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| Before the churn | 15, 16 | 48, 73 | 66, 98 | 179, 145 | 81, 120 |
+| 30 rebuilds, three at a time | 18, 17 | 59, 59 | 99, 105 | 343, 418 | 147, 161 |
+| 12 nodes are added at once | 19, 17 | 61, 52 | 97, 74 | 173, 250 | 169, 165 |
+| 8 are removed at once | 19, 17 | 272, 49 | 377, 84 | 451, 214 | 606, 160 |
+| After the churn | 17, 16 | 56, 43 | 75, 56 | 150, 130 | 86, 68 |
+
+| During rebuilds | Target | Runs B, C | Met |
+| --- | --- | --- | --- |
+| p99.9 over that before; after the churn | 1.5 | 1.52, 1.07; 1.32, 1.88 | Against the slower baseline only |
+| p99, likewise | 1.25 | 1.23, 0.80; 1.06, 1.36 | In three of four comparisons |
+| p99; p99.9 | 10; 25 ms, plus the injected delay | 59, 59; 99, 105 ms | No |
+| Worst delay | 250 ms | 343, 418 ms | No |
+| Reader p99.9 above the append's | 10 ms | 48, 56 ms | No |
+| Refill from process start: all nodes; the slowest | 167 MB/s | At least 163, 171; 108, 110 MB/s | On average in C; not shown for every node |
+
+An append needs two round trips, and on these machines one [takes](#machines) 18 to 22 ms at p99. A client that has no connection to
+a new leader also needs its handshakes. During eight short drains, producers that were connected to all brokers waited at most 140 ms,
+or 112 ms with franz-go's defaults, and the others 200 ms.
+
+In run C, a node held 1.3 to 4.5 GB. The median drain took 8.0 s, the removal and restart 0.9 s, and the refill 6.8 s. Refills were
+sampled every 2 s, so their rates are lower bounds.
+
+### Failures
+
+| Event | Worst append delay in runs A, C | Target |
+| --- | --- | --- |
+| SIGKILL of the hottest leader | 0.30, 0.34 s | 0.5 s |
+| Silent power loss of the hottest leader | 1.69, 1.69 s | 2 s |
+| The same for the controller leader | 1.70, 1.68 s | 2 s |
+| 4 added nodes disappear silently (runs B, C) | 1.64, 1.61 s; 0.22, 0.58 s during the repair | 2 s |
+| 3 nodes are wiped and rejoin while their old packets are 2 to 5 s late | 1.66, 1.75 s | 2 s |
+| A zone is cut off for 20 s | **3.95, 2.15 s** | 2 s |
+
+| All 120 restart within 10 s | Every partition writable after the last start | Target | Replicas moved |
+| --- | --- | --- | --- |
+| After SIGTERM | 1.3, 0.9 s | 5 s | 0 |
+| After a power loss | 3.3, 1.5 s | 5 s | 0 |
+
+### Machines
+
+The servers are two-core AMD EPYC virtual machines, whose speeds differ by up to 2x. Their network is a user-space tunnel, which with the
+kernel takes more CPU time than churnlog. Figures are for the median machine, with the highest in parentheses.
+
+| | Idle | Under load, run B |
+| --- | --- | --- |
+| Round trip between zones: p50, p99, p99.9 | 3.7, 8.5, 14 ms | 3.9, 22, 29 ms |
+| 4 KiB write and `fdatasync`: p50, p99, p99.9 | 0.6, 2.2, 4.1 ms | 0.8, 6.9, 19 ms |
+| CPU of the machine, in % of a core: busy; stolen by its host | 10; 1 | 128; 21 |
+| CPU of the node | 1.9 (4.7) | 51 (57) |
+| CPU of the controller leader | 2.5 | 52 |
+| Resident memory | 31 (40) MB | 111 (181) MB |
+| Sockets | 16 (33) | 32 (53) |
+
+During rebuilds, the controller leader uses no more CPU time than other nodes, and has up to 150 sockets.
+
+### Method
+
+Each of three zones has 40 servers, and delay is injected up to a nominal round trip of 3 ms between zones. Nodes run with `--secret-file` and
+`--dead-node-timeout 1m`. 16 client machines, with 68 cores of which half are busy, each run one share of [`load.sh`](../docs/benchmark.md#many-machines):
+60,000 appends/s of 1 KiB with Zipf keys, to 400 partitions of 5 replicas with 8 minutes of retention.
+
+| Phase | Commands in `bench/cluster` |
+| --- | --- |
+| Rebuilds | `node.sh DIRECTORY rebuild` on another server every 6 s. Each server drops its page cache once a minute. |
+| Autoscaling | `start` on 12 more machines. Then `remove` on 8, while the other 4 are later cut off and wiped. |
+| Power loss | Drop the machine's packets and kill its processes, then `boot`. Only in run A does the volume lose unsynced writes. |
+| Late packets | Delay what the machine sends, `wipe`, end the delay for new packets, and `start`. |
+| Restart | `stop` or a power loss on all, then `start` or `boot` 2 to 10 s later. The last one runs `wait-writable.sh`. |
+| Figures and plot | `churnlog bench merge share-*.json --interval rebuilds=100s-295s --html report.html` |

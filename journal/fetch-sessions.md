@@ -37,3 +37,9 @@ user time fell from 31 and 32% of a core to 25 and 22%. With 15 partitions per n
 
 The simulator's check found a stale read in its 100 seeds when a failed confirmation was ignored. Tests fail without the check for probes, and without the digest's watch.
 Seeds 7000 to 7759 passed, with 28,982 confirmed and 9,949 lost idle reads.
+
+## Details
+
+A connection has at most one session, which ends with it. From 128 partitions, a request neither reads nor watches those that the last response left at their end.
+One probed read confirms all of them that have the same quorum, so Fetch stays linearizable. With a session, which Java, franz-go and kafka-python 2.3 use, a request
+then costs only what has changed. Other clients save more than a third, because their requests and responses still list every partition.

@@ -42,7 +42,7 @@ A node that only the leader cannot reach now stays live. One that fails with all
 
 ## What the real runs found
 
-1,000 secured processes on 21 machines formed a cluster at the first attempt. [docs/scaling.md](../docs/scaling.md#growth) has the figures.
+1,000 secured processes on 21 machines formed a cluster at the first attempt. [Measurements](#measurements) has the figures.
 
 - **Links returned by other ways.** Any call that used an existing link to the leader kept it open, and a node between two sources dialed
   the leader. Creating the topic left it with 289 connections. Calls now wait for a source, and repeated polls dial 4 nodes instead of 16: 89.
@@ -74,3 +74,49 @@ with its pause a step of a drain starts every 1.4 s. Next come the 19 MB view, w
 - `move list`, and the progress display of `--wait`, make the leader dial the members of all moving groups: 90 to 150 connections during six rebuilds.
 - `upgrade status` and `recover plan` dial every node.
 - After a restart of all nodes, the leader keeps the watchers that chose it before its election, about 24.
+
+## Measurements
+
+The nodes ran with `--secret-file` and `GOMAXPROCS=1` on up to 21 virtual machines of 8 cores, in three zones, with 2 ms added to each round trip.
+Each figure is from one run of a new cluster. CPU times exclude the machines' user-space network tunnel, and the machines differ by up to 2x.
+
+| | 12 nodes | 120 nodes | 1,000 nodes |
+| --- | --- | --- | --- |
+| Partitions of 5 replicas; time to create them | 120; 0.2 s | 1,200; 0.5 s | 10,000; 8.0 s |
+| Idle CPU, % of a core: mean, controller leader | 1.5, 1.5 | 1.5, 2.0 | 0.8, 4.4 |
+| Peer connections: mean, highest, controller leader | 9, 10, 10 | 10, 21, 12 | 7, 40, 12 |
+| Draining a node without records, CPU time: mean, controller leader | 230, 173 ms | 152, 219 ms | 72, 211 ms |
+| The same, bytes on links | 75, 116 kB | 44, 112 kB | 42, 234 kB |
+| Until a change reaches every node: a move; a topic's settings | 8-12; 7-9 ms | 13-21; 16-21 ms | 22-31; 82-107 ms |
+| CPU time per Metadata response, while 50 clients ask one node | 0.2 ms | 0.6 ms | 3.7 ms |
+
+Rebuilds add connections: a node has 32 peers after each of 1,000 has been rebuilt about once.
+
+| 1,000 nodes | Result |
+| --- | --- |
+| Empty nodes start within 10 s | Balanced 12 s after the first start |
+| All restart within 10 s, after SIGKILL; as after a reboot | Every partition acknowledges an append 1.1 s; 1.4 s after the last start |
+| Controller leader at 8,000 appends/s | 11% of a core; 30% during rebuilds, with 20 clients that poll the status |
+| Append p99 and p99.9 at that rate; during six rebuilds | 49, 72 ms; 171, 264 ms. No record was lost. |
+| Worst delay: rebuilds; SIGKILL of the controller leader | 754 ms; 713 ms |
+| `verify` | 15 GiB in 37 s |
+
+48 nodes shared each disk and tunnel, so these latencies do not predict those of separate machines.
+
+### Clients
+
+A franz-go client on one thread, with a producer and a reader for 200 of the partitions, used 0.6 of a core at 2,100 appends/s, and all of it at 10,900.
+A reader cancels all its fetches when one of its partitions changes leader, and then connects to each of its brokers again.
+
+### The controller with 10,000 members
+
+The controller group alone, with emulated members, in one simulated process. Times are real, and are summed over the five voters.
+
+| | 1,000 nodes, 10,000 groups | 10,000 nodes, 100,000 groups |
+| --- | --- | --- |
+| 10 s of reports | 0.2 s | 1.7 s |
+| One rebuild | 0.14 s | 2.5 s |
+| Longest task of that rebuild | 13 ms | 286 ms |
+| View: size, decoding | 1.9 MB, 0.1 s | 19 MB, 1.4 s |
+
+The first limit is the planner, whose time is proportional to the number of groups.

@@ -47,3 +47,8 @@ One run each, on two cores of a busy machine, with default limits and the client
 The last row is the remaining weakness: a client in the same class as the stalled ones queues behind them. They were disconnected at about 20 per second. Serving connections that have completed a transfer first would reduce that.
 
 A connection in a long poll takes 13.5 KB of heap, including the client's socket, and 8 KB of stack.
+
+## Details: size classes
+
+Request and response memory is split equally between three size classes: up to 64 KiB, up to 4 MiB, and larger. Messages wait only for their own class. A message that exceeds the share of its class runs alone in it.
+On a secured cluster, one user holds at most three quarters of a class, and of the memory for long polls. A connection that waits for memory is closed unless 32 KiB of its request arrive within 1 s.

@@ -43,3 +43,28 @@ connections until it had joined would have caused the same failure in planned ch
 
 The client option `AlwaysRetryEOF` would have made the test pass and left users exposed. Instead the listener sets
 `SO_LINGER` to zero, so the kernel sends a reset, which franz-go retries.
+
+## Details: refusals that keep the order of batches
+
+A batch gets a retriable refusal if it would overtake the retry of its predecessor on its connection.
+
+| The predecessor got | Refused are the batches for its partition that |
+| --- | --- |
+| A retriable error, or MESSAGE_TOO_LARGE with several records | Arrive before that response is written |
+| Any error, and is idempotent | Continue its sequence numbers, until the producer sends another sequence. From 250 ms after NOT_LEADER_OR_FOLLOWER, only if the partition lacks the predecessor |
+
+After 2 s of only such refusals for a partition, the connection is closed, so that the client starts again with its oldest batch.
+
+## Details: unknown topics
+
+Before it reports an unknown topic or an oversized batch, a node updates its metadata from the controller. If that fails, or takes 500 ms more than twice its recent duration (4.5 s at most), it answers NOT_LEADER_OR_FOLLOWER, or LEADER_NOT_AVAILABLE in Metadata. After one such timeout, requests do not wait until the controller answers or 5 s pass. Requests for known topics do not involve the controller.
+
+## Details: admin requests during an exit
+
+| Request | Node | Result |
+| --- | --- | --- |
+| CreateTopics, DeleteTopics, CreatePartitions | Draining, being removed or stopping, while another is not | NOT_CONTROLLER. Clients repeat the request at the controller ID of Metadata. librdkafka does not, so it is served until the node is removed or exits, and is then disconnected. |
+| The same, already committed | Removed or shutting down | Success, without the wait for the partitions |
+| DescribeConfigs, AlterConfigs, IncrementalAlterConfigs | Removed or shutting down | A disconnect |
+| Metadata for all topics or an unknown one, from a client that named itself in ApiVersions | Removed | A disconnect |
+| The same for a topic that has gained partitions since the removal | Removed | A disconnect, if a member reports them within 250 ms and the connection forwards no appends |

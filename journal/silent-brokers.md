@@ -39,4 +39,9 @@ The last row was a fault of its own: the survey waited 20 s for every member. It
 ## Details: After a silent failure
 
 `bench --dial-timeout` uses a `kgo.Dialer` that fails at once for 1 s after a timeout, so it spends that timeout only once. With
-`--request-timeout 1s --dial-timeout 500ms`, the worst delay is 1.6 to 1.7 s [on 120 machines](../docs/scaling.md#failures).
+`--request-timeout 1s --dial-timeout 500ms`, the worst delay is 1.6 to 1.7 s [on 120 machines](120-machines.md#failures).
+
+## Details: `append` and `read`
+
+After 500 ms without a response these commands probe the node on another connection, and leave it if that gets no answer in 1 s. That timeout
+doubles for a node that answers late, so slow requests and slow networks work too.
