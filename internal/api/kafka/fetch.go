@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
@@ -163,7 +162,7 @@ func (f *fetch) refreshOffsets() (hasAdvanced bool) {
 		hasAdvanced = hasAdvanced || offsets.End != fetched.offsets.End
 		fetched.offsets = offsets
 		if fetched.offset < offsets.Start || fetched.offset > offsets.End {
-			t.errorCode = kerr.OffsetOutOfRange.Code
+			t.errorCode = f.sources[index].refuseOffset(f.sources[index].leader)
 		}
 	}
 	return hasAdvanced

@@ -58,6 +58,17 @@ func TestRetentionAdvancesEarliestOffset(t *testing.T) {
 	require.EqualValues(t, 3, result.LogStartOffset)
 }
 
+func TestOffsetOutOfRangeNeedsTheCurrentLeaderEpoch(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic, client := h.createTopic("events", 1), h.connect()
+	h.updateGroup(topic.Groups[0], func(group *fakeGroup) { group.leader.Term = 9 })
+	for epoch, expected := range map[int32]*kerr.Error{8: kerr.FencedLeaderEpoch, 9: kerr.OffsetOutOfRange, noValue: kerr.OffsetOutOfRange} {
+		request := newFetchRequest(topic, 5)
+		request.Topics[0].Partitions[0].CurrentLeaderEpoch = epoch
+		requireCode(t, expected, client.fetchPartitions(request)[0].ErrorCode)
+	}
+}
+
 func TestOffsetForLeaderEpochNeverReportsTruncation(t *testing.T) {
 	h := newHarness(t, Config{})
 	topic, client := h.createTopic("events", 3), h.connect()

@@ -72,6 +72,15 @@ func (s *readSource) checkEpoch(t *target) (errorCode int16) {
 	}
 }
 
+// refuseOffset returns the error for an offset that leader lacks. A request with an older epoch may have waited here
+// while its client read on elsewhere, and librdkafka would reset that newer position. Its retry gets the final answer.
+func (s *readSource) refuseOffset(leader replica.Leader) (errorCode int16) {
+	if s.clientEpoch >= 0 && s.clientEpoch < getLeaderEpoch(leader) {
+		return kerr.FencedLeaderEpoch.Code
+	}
+	return kerr.OffsetOutOfRange.Code
+}
+
 // precedesRecovery includes the epochs that the leader's generation has skipped, which belong to another fork.
 func (s *readSource) precedesRecovery(t *target, epoch int32) bool {
 	generation := s.leader.Term.GetGeneration()

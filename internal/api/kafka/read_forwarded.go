@@ -3,8 +3,6 @@ package kafka
 import (
 	"errors"
 
-	"github.com/twmb/franz-go/pkg/kerr"
-
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch"
@@ -37,7 +35,7 @@ func (c *connection) forwardReads(set *readSet, buildQuery func(index int) forwa
 			source.leader, source.reader, source.forwarded = read.Leader, read.Reader, read
 			t.errorCode = source.checkEpoch(t)
 		case errors.Is(read.Err, partition.ErrOffsetOutOfRange):
-			t.errorCode = kerr.OffsetOutOfRange.Code
+			t.errorCode = source.refuseOffset(read.Leader)
 		}
 	}
 	return nil
