@@ -20,7 +20,10 @@ func (s *simulation) trustWithoutDestroyedNodes() {
 		return slices.ContainsFunc(s.machines, func(m *machine) bool {
 			// A replaced node keeps its name until it is retired, but the name stands for its successor.
 			node, _ := s.view.GetNode(m.getNodeID())
-			return peer == m.hostName+peerPort || peer == m.name && m.getNodeID() != 0 && node.State != metadata.NodeRemoving
+			isReplaced := node.State == metadata.NodeRemoving && slices.ContainsFunc(slices.Collect(s.view.Nodes()), func(other metadata.Node) bool {
+				return other.Name == node.Name && other.ID > node.ID
+			})
+			return peer == m.hostName+peerPort || peer == m.name && m.getNodeID() != 0 && !isReplaced
 		})
 	}
 	for _, p := range s.listProcesses() {
