@@ -18,7 +18,8 @@ notice. The state ends only with a delivered response. The price is a node that 
 The state is `link-faulty` with its own reason. A new value would count as failed on nodes of the previous release.
 
 **Result.** Six real nodes, four default franz-go clients, and all packets from one node's Kafka port dropped for 30 s: the node led nothing afterward, and the worst append
-took 20.3 s in one run. That is the clients' request timeout, which no server can shorten for a request in flight.
+took 20.3, 30.3 and 31.1 s in three runs, against an aim of 25 s. The first 20 s are the clients' request timeout, which no server can shorten for a request in flight.
+The rest equals franz-go's dial timeout, so the client probably asked the same node for metadata. Omitting that node from Metadata responses was not tried.
 
 **Logins.** A related livelock: after a restart, 3,000 clients at a round trip of 800 ms each needed 3.2 s to log in, and were evicted after 3 s. The older half of the 1,024
 pending logins is now exempt, so some always finish. All were connected 17 s after the restart, with 2,625 evictions, in one run. A longer timeout for all would have let
