@@ -94,6 +94,9 @@ That run failed on the heap, which grew by 10.4% and was flat from 8,000 events 
 
 A second full run, with that change, failed too. Its heap grew by 5.6% in the first 1,090 events and by 10.5% in all, during 25 minutes in which the history of 30 minutes fills. Its last sample also had 130 bytes of Raft log instead of none, which was not traced. A slow request then kept 128 bytes for its activities, and now keeps only those that ran.
 
+The third run passed, with 8.2% more heap and restarts of 28.1 and 28.6 ms. The heap grew by 2.16 MB instead of 2.48. New features had also raised the first sample
+from 23.5 to 26.3 MB; of the earlier one, that growth is 9.2%. Resident memory grew by 15%.
+
 ## Details: Bloat
 
 The cluster has 12 nodes. Five *observed* nodes keep their processes, and seven are rebuilt concurrently.
