@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 TIMEOUT_SECONDS = 60
 MAX_POLL_COUNT = 500
@@ -79,7 +79,8 @@ class Session:
         if group:
             self.consumer.subscribe([topic], on_revoke=self.discard_messages)
         else:
-            self.consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING) for index in range(int(partition_count))])
+            # With OFFSET_BEGINNING, a leader change can make librdkafka apply two ListOffsets responses, and go back.
+            self.consumer.assign([TopicPartition(topic, index, 0) for index in range(int(partition_count))])
 
     def send_records(self, *records: str) -> list[str]:
         results = ["undelivered"] * len(records)
