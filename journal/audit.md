@@ -9,3 +9,41 @@ Earlier audits found most bugs where two features meet, but each wrote a harness
 | One rule for all reads | Chosen: each record that a read omits needs a documented reason, which the history must contain. It finds lost writes, skips, early deletions and torn transactions. |
 
 The proxies find the dialer of an encrypted connection by its socket's inode. Reading `/proc/net/tcp` for that took three cores during restarts, so they use `sock_diag`.
+
+## Can the checkers fail?
+
+`TestCheckReportsExactlyTheExpectedViolation` gives each rule a history that breaks only that rule. One build with four defects also ran for four rounds:
+
+| Defect | Reported |
+| --- | --- |
+| Retries are not deduplicated | 1,776 `duplicate` |
+| An EndTxn needs no transaction number | 214 `late-end-took-effect`, 626 `aborted-read` |
+| An aborted record supersedes its key, or the defect above aborts a commit | 165 `missing-record` |
+| A connection keeps a revoked permission | 101 `allowed-without-grant` |
+
+## Runs
+
+All ran on one 32-core machine with a load average of 100 to 300. A run has 10 to 30 rounds on 5 or 7 nodes, 3 to 8 minutes, and four client libraries.
+
+RUNS
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| Seeds 111 and 215: a librdkafka 2.14 pipeline stopped in `send_offsets_to_transaction`. | A producer that is idle when its group's coordinator leaves the Metadata keeps the terminated broker in its cache, and waits without a timeout (librdkafka issues 5511 and 5456). Busy producers never showed it in about 45 rebuilds; one transaction every 10 s did at once. | Fixed in 668e4e91, which disconnects such a client. |
+| Seed 104: a node denied a request for 0.5 s after its grant. | It had no contact with the controller, and then decides by its own rules. | The manual says so. Clients take that denial as final. |
+| Seed 214: librdkafka delivered the first records of four partitions twice. | Probably it applied two answers to its query for the start offset, which it repeats at a leader change. Both were correct. | The driver starts at offset 0. |
+| Seed 211: franz-go failed a transaction after a refused dial. | The client does not repeat it. | Tolerated and counted. |
+| Seeds 108 and 208 ended early. | Another program killed their processes. | Not counted. |
+
+The first version rarely caused a checkpoint, a copy of files or a Fetch of many partitions, because its load was light and steady. Idle periods, bursts and the wide topic were added for those.
+
+## Reproductions of earlier bugs
+
+Of 136 reproductions, 123 held at 5dbfe08e. Six more held once they used 00061e2 as the previous release, or `recover trust-disk --yes`. Two cannot set up their
+bug any more, as on 00061e2, and four show known issues. One is a regression:
+
+| A drain reorders the records of a default librdkafka 2.14 producer | Runs with an inversion |
+| --- | --- |
+REORDER
+
+The audit missed it, because all its libraries are idempotent.

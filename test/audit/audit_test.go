@@ -19,13 +19,16 @@ func TestShortAuditFindsNoViolation(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	report, err := Run(t.Context(), Config{
 		BinaryPath: binaryPath, OutputDirectory: t.TempDir(), Seed: 1, RoundCount: 2, NodeCount: 5, ReplicaCount: 3,
-		MaxFaultDuration: 3 * time.Second, Log: t.Output(),
+		MaxFaultDuration: 3 * time.Second, HasTransactions: true, HasACLs: true, Log: t.Output(),
 	})
 	require.NoError(t, err)
 	for kind, violation := range report.Violations {
 		t.Errorf("%s: %+v", kind, *violation)
 	}
-	for _, name := range []string{"franz-go append succeeded", "franz-go records", "probe records", "probe end offsets", "commit succeeded", "store: segment GET"} {
+	for _, name := range []string{
+		"franz-go append succeeded", "franz-go records", "probe records", "probe end offsets", "commit succeeded", "store: segment GET",
+		"omitted: aborted", "access allowed", "access denied",
+	} {
 		require.Positive(t, report.Counts[name], name)
 	}
 }

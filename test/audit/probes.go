@@ -2,7 +2,6 @@ package audit
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -17,6 +16,8 @@ import (
 )
 
 const (
+	// fetchTimeout exceeds the time for which a node that is cut off holds a Fetch.
+	fetchTimeout                       = 6 * time.Second
 	earliestTimestamp, latestTimestamp = -2, -1
 	// A record batch has its length at batchLengthPosition, and its checksum at batchChecksumPosition.
 	batchLengthPosition, batchChecksumPosition = 8, 17
@@ -83,33 +84,51 @@ func (p *prober) addOffsetRead(interval history.Interval, register history.Regis
 	addEvent(p.run.recorder, "probe "+string(register.Kind)+" offsets", &p.run.history.OffsetReads, history.OffsetRead{Interval: interval, Register: register, Offset: offset})
 }
 
-// fetchRecords reads at any acknowledged offset, and half of the time near the end.
+// fetchRecords reads at any acknowledged offset, and half of the time near the end. Of wideTopic it
+// reads the end of every partition, as a tailing consumer does.
 func (p *prober) fetchRecords(partition history.Partition) error {
 	endOffset := p.run.getEndOffset(partition)
-	read := history.Read{Partition: partition, FromOffset: rand.Int64N(endOffset + 1), IsReadCommitted: rand.IntN(2) == 0}
-	if rand.IntN(2) == 0 {
-		read.FromOffset = max(0, endOffset-rand.Int64N(50))
+	offsets := map[int32]int64{partition.Index: chooseOne([]int64{rand.Int64N(endOffset + 1), max(0, endOffset-rand.Int64N(50))})}
+	if partition.Topic == wideTopic && rand.IntN(2) == 0 {
+		for index, endOffset := range p.run.listEndOffsets(wideTopic) {
+			offsets[int32(index)] = endOffset
+		}
 	}
-	fetched := kmsg.NewFetchRequestTopicPartition()
-	fetched.Partition, fetched.FetchOffset, fetched.PartitionMaxBytes = partition.Index, read.FromOffset, 1+rand.Int32N(64<<10)
 	request := kmsg.NewPtrFetchRequest()
-	request.ReplicaID, request.MaxWaitMillis, request.MinBytes = -1, rand.Int32N(50), 1
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: partition.Topic, Partitions: []kmsg.FetchRequestTopicPartition{fetched}}}
-	options := kgo.ProcessFetchPartitionOpts{Offset: read.FromOffset, Topic: partition.Topic, Partition: partition.Index}
-	if read.IsReadCommitted {
-		request.IsolationLevel, options.IsolationLevel = 1, kgo.ReadCommitted()
+	request.ReplicaID, request.MaxWaitMillis, request.MinBytes, request.IsolationLevel = -1, rand.Int32N(50), 1, int8(rand.IntN(2))
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: partition.Topic}}
+	for index, offset := range offsets {
+		fetched := kmsg.NewFetchRequestTopicPartition()
+		fetched.Partition, fetched.FetchOffset, fetched.PartitionMaxBytes = index, offset, 1+rand.Int32N(64<<10)
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, fetched)
 	}
 	start := p.run.getTime()
-	response, err := sendAttempt(p, request, attemptTimeout, func(r *kmsg.FetchResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
-	read.Interval = p.run.endInterval(start)
-	if errors.Is(err, kerr.OffsetOutOfRange) { // claims that the record is deleted
+	response, err := sendAttempt(p, request, fetchTimeout, func(r *kmsg.FetchResponse) int16 { return r.Topics[0].Partitions[0].ErrorCode })
+	if response == nil {
+		return err
+	}
+	interval := p.run.endInterval(start)
+	for _, result := range response.Topics[0].Partitions {
+		partition.Index = result.Partition
+		p.addFetchResult(history.Read{Interval: interval, Partition: partition, FromOffset: offsets[result.Partition], IsReadCommitted: request.IsolationLevel == 1}, &result)
+	}
+	return err
+}
+
+func (p *prober) addFetchResult(read history.Read, result *kmsg.FetchResponseTopicPartition) {
+	if result.ErrorCode == kerr.OffsetOutOfRange.Code {
+		// The offset is at most the end, so the answer claims that the start offset has passed it.
 		read.ToOffset = read.FromOffset + 1
 		p.run.addRead("probe out-of-range", read)
 	}
-	if err != nil {
-		return err
+	if result.ErrorCode != 0 {
+		return
 	}
-	result := &response.Topics[0].Partitions[0]
+	partition := read.Partition
+	options := kgo.ProcessFetchPartitionOpts{Offset: read.FromOffset, Topic: partition.Topic, Partition: partition.Index}
+	if read.IsReadCommitted {
+		options.IsolationLevel = kgo.ReadCommitted()
+	}
 	parsed, nextOffset := kgo.ProcessFetchPartition(options, result, kgo.DefaultDecompressor(), nil)
 	limit := result.HighWatermark
 	if read.IsReadCommitted {
@@ -129,7 +148,6 @@ func (p *prober) fetchRecords(partition history.Partition) error {
 	} {
 		p.addOffsetRead(read.Interval, history.Register{Partition: partition, Kind: kind}, offset)
 	}
-	return nil
 }
 
 func (p *prober) listOffset(partition history.Partition) error {
