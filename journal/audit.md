@@ -23,16 +23,19 @@ The proxies find the dialer of an encrypted connection by its socket's inode. Re
 
 ## Runs
 
-All ran on one 32-core machine with a load average of 100 to 300. A run has 10 to 30 rounds on 5 or 7 nodes, 3 to 8 minutes, and four client libraries.
+All ran on one 32-core machine with a load average of 100 to 300. A run has up to 30 rounds on 5 or 7 nodes, up to 8 minutes, and four client libraries.
 
-RUNS
+Of 44 runs from 00c80bd1 to 8b02e9ad, 34 passed: 18 with transactions, 12 with ACLs and 6 with an upgrade from 00061e2. They recorded about 10 million acknowledged
+appends, 85,000 commits and 36 forks. **None found a lost, duplicated or altered record in the log, a stale offset or a torn transaction.** These are the other ten:
 
 | Finding | Cause | State |
 | --- | --- | --- |
 | Seeds 111 and 215: a librdkafka 2.14 pipeline stopped in `send_offsets_to_transaction`. | A producer that is idle when its group's coordinator leaves the Metadata keeps the terminated broker in its cache, and waits without a timeout (librdkafka issues 5511 and 5456). Busy producers never showed it in about 45 rebuilds; one transaction every 10 s did at once. | Fixed in 668e4e91, which disconnects such a client. |
+| Seed 215, repeated: librdkafka got `OFFSET_OUT_OF_RANGE` at valid positions of three partitions, and delivered records twice. | Probably a Fetch with older positions had waited at an isolated leader, which answered it after leading again. No request trace proves that. Probes of all 140 partitions in one Fetch then found no stale answer. | 6a4a174d fences such a Fetch by its leader epoch. |
 | Seed 104: a node denied a request for 0.5 s after its grant. | It had no contact with the controller, and then decides by its own rules. | The manual says so. Clients take that denial as final. |
 | Seed 214: librdkafka delivered the first records of four partitions twice. | Probably it applied two answers to its query for the start offset, which it repeats at a leader change. Both were correct. | The driver starts at offset 0. |
 | Seed 211: franz-go failed a transaction after a refused dial. | The client does not repeat it. | Tolerated and counted. |
+| Seeds 3 and 5 reported fatal error codes. | The audit expected too few codes. | Corrected. |
 | Seeds 108 and 208 ended early. | Another program killed their processes. | Not counted. |
 
 The first version rarely caused a checkpoint, a copy of files or a Fetch of many partitions, because its load was light and steady. Idle periods, bursts and the wide topic were added for those.
@@ -44,6 +47,9 @@ bug any more, as on 00061e2, and four show known issues. One is a regression:
 
 | A drain reorders the records of a default librdkafka 2.14 producer | Runs with an inversion |
 | --- | --- |
-REORDER
+| 00061e2 | 0 of 4 |
+| 631dd1b | 4 of 4 |
+| 5dbfe08e to 8b02e9ad | 4 of 6 |
+| 8b02e9ad without a leader hint in the success of a forwarded batch that is not idempotent | 0 of 3 |
 
-The audit missed it, because all its libraries are idempotent.
+A batch that is still in transit when the hint arrives is forwarded, and the next one overtakes it. The audit missed it, because all its libraries are idempotent.
