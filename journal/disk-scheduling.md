@@ -26,7 +26,6 @@ It holds 256 KiB, and grows only while it stays full. The rate limits still deci
 | Pause bulk work during the node's own commits | A busy node always commits, and other processes on the disk would gain nothing. |
 | A fixed window | 256 KiB at the 2 ms of a network disk is 128 MB/s, below the promised refill rate. |
 | A window of the reserved rate times the latency | Nodes on one disk would enlarge each other's windows without bound. |
-| Wait for segment writeback inside the window | `sync_file_range` with a wait consumes the error that the next `fdatasync` has to report. |
 
 ## Measurements
 
@@ -138,7 +137,35 @@ The likely cause of the remaining tail is the schedule of refills, which gives t
 ## What stands in the way of a ratio of 2
 
 Outside episodes, the fixed rate reaches it: a p99 of 10 to 20 ms against 8 to 17. Inside one, appends alone write about 230 MB/s to the one disk, and a refill has to add 190.
-Not tried: writing segments with direct I/O inside the window, which is the only bulk work that still bypasses it.
+
+On another host there was no episode in 100 s. A trace of its block requests during the same run showed no request above 16 ms, and a device that was about 90% busy
+without churn: 7,000 commits per second of three requests each. The p99.9 there was 32 ms without churn and 83 with it, on a machine that was also compiling.
+
+## Writeback of segments
+
+Logs that start together are flushed together, so a node gave the device a second's appends within about 60 ms, outside the window. Three nodes with even keys at 40 MB/s
+had a p50 of 4 to 7 ms and a p99 of 28 to 63 ms without any churn. One goroutine now writes each range in steps of the window, and waits for it. It pauses
+while the disk is congested, up to 128 MiB, since the WAL holds those records. Above 256 MiB, ranges bypass the window as before.
+
+| Alternative | Why not |
+| --- | --- |
+| Let the flusher wait | It would alternate between copying and waiting, and a congested window would throttle appends to 200 MB/s. Not built. |
+| Pace by time, without waiting | It has no feedback from the device. Not built. |
+| Direct writes of segments | Tailing readers would lose the page cache. Not built. |
+
+The wait consumes the error that the next `fdatasync` would report, which was the first reason against this. The queue therefore keeps that error, and every later sync returns it.
+
+The local run on the quiet machine, with only this change between 6a28291 and its successor, in three alternating pairs:
+
+| ms | Before | After |
+| --- | --- | --- |
+| Steady p99 | 42, 38, 30 | 26, 41, 33 |
+| Steady p99.9 | 61, 165, 87 | 37, 90, 54 |
+| Churn p99 | 482, 93, 158 | 100, 121, 149 |
+| Churn p99.9 | 776, 149, 256 | 146, 165, 237 |
+
+The host withheld 72 s of CPU time in the first run before, and 26 s in the second after. The steady p99.9 fell in each pair, but the ranges overlap, and the p99 did not move.
+So the bursts are at most a part of this tail. The pause under congestion and the run with even keys were not measured alone.
 
 ## Many partitions
 
