@@ -79,5 +79,6 @@ measured. On the busy one, one run each gave a p99.9 of 106 and then 58 ms. The 
   that once in 553 sends with six producers. No response reaches such a client without a delay.
 - A removal that follows its drain at once still takes about 7 s with hundreds of slow producers. Each contacts a given node only every few seconds, and
   the node waits for them. Each now comes once, instead of once per partition. With four producers, a whole rebuild takes 1.2 s.
-- Without idempotence, a librdkafka batch that crosses a hint can be overtaken by the next. No run showed it. Its periodic refresh had the same risk without any check.
+- Change 3 first applied without idempotence too, whenever the connection had no other request. That [reordered records](bugs/drain-reorders-librdkafka-2-14.md), so it now needs
+  idempotence. The figures for default librdkafka above include that hint, and were not measured again.
 - Change 6 has no test of its own.

@@ -13,4 +13,8 @@ can still pass a forwarded batch (unsequenced-batch-overtakes-retry.md).
 **Cost.** An extra hop for up to 5 minutes after a leader change. In 21 restarts at 400 records/s on a busy machine, the worst
 acknowledgement took 1,016 ms, against 151 ms with c7eabd0. Neither run reordered this client's records.
 
-**Test.** `TestProduceOfLibrdkafkaIsForwardedUnlessItIsIdempotent` fails without the fix. The tester's reproduction held in 10 of 10 runs.
+**Regression.** A leader hint in the success of its last pending batch brought the symptom back: the node cannot see a batch that is on the wire or in the client's queue.
+The tester's reproduction failed in 7 of 9 runs with that hint, and in 0 of 4 on 00061e2. Such a producer gets no hint again, and a stalled leader keeps its partitions.
+The reproduction then held in 3 of 3 runs, with 106 drains.
+
+**Test.** `TestLibrdkafkaIsForwardedAndToldTheLeaderOnlyWithIdempotence` fails without the fix.

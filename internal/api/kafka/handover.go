@@ -33,7 +33,8 @@ func (c *connection) recordRequest(key kmsg.Key) {
 func (c *connection) recordProduce(p *produce) {
 	isIdempotent := slices.ContainsFunc(p.batches, func(batch producedBatch) bool { return batch.baseSequence.isIdempotent })
 	request := clientprofile.Produce{Version: p.response.Version, Acks: p.acks, IsIdempotent: isIdempotent}
-	for index := 0; index < len(p.batches) && !request.HasHints(); index++ {
+	getsHints := request.HasHints() && (isIdempotent || !c.handover.GetProfile().FollowsHintOnSuccess)
+	for index := 0; index < len(p.batches) && !getsHints; index++ {
 		if batch := &p.batches[index]; batch.result.ErrorCode == 0 {
 			c.server.leaderChanges.hintlessClients.RecordRequest(batch.proposal.GroupID, p.startedAt)
 		}
@@ -76,16 +77,11 @@ func (p *produce) tryForwardOnce() bool {
 }
 
 // mayHintOnSuccess reports whether the response for a forwarded batch should send the client to the leader. Without
-// idempotence, its next batch there could overtake one on this connection, so no other request may be pending.
+// idempotence, its next batch there could overtake one that is still on its way to this node.
 func (c *connection) mayHintOnSuccess(batch *producedBatch) bool {
-	if !c.handover.GetProfile().FollowsHintOnSuccess || batch.result.ErrorCode != 0 {
-		return false
-	}
-	if leaderID := batch.proposal.Leader.NodeID; leaderID == 0 || leaderID == c.server.config.Cluster.GetNodeID() {
-		return false
-	}
-	return batch.baseSequence.isIdempotent ||
-		c.order.lastBatches[batch.key].unanswered == batch && c.input.IsAwaitingFrame() && c.getReceivedBytes() == c.abandonment.tcp.GetReadBytes()
+	leaderID := batch.proposal.Leader.NodeID
+	return c.handover.GetProfile().FollowsHintOnSuccess && batch.result.ErrorCode == 0 && batch.baseSequence.isIdempotent &&
+		leaderID != 0 && leaderID != c.server.config.Cluster.GetNodeID()
 }
 
 // delayExit makes MigrateClients wait for duration, within its limits, unless the connection closes.

@@ -246,28 +246,19 @@ func TestRequestThatCrossesADismissalIsAppendedOnlyIfItsRetryMayBeOmitted(t *tes
 	}
 }
 
-func TestLibrdkafkaIsForwardedAndToldTheLeader(t *testing.T) {
+func TestLibrdkafkaIsForwardedAndToldTheLeaderOnlyWithIdempotence(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.moveLeader(h.createTopic("events", 1).Groups[0])
-	for name, batch := range map[string][]byte{"librdkafka": newSizedBatch(1), "confluent-kafka-python": newSequencedBatch(0, "a")} {
-		result := h.connectAs(name).produceBatch("events", batch)
-		requireCode(t, nil, result.ErrorCode)
-		require.EqualValues(t, 2, result.CurrentLeader.LeaderID, name)
-	}
-}
+	groupID := h.createTopic("events", 1).Groups[0]
+	h.moveLeader(groupID)
+	result := h.connectAs("confluent-kafka-python").produceBatch("events", newSequencedBatch(0, "a"))
+	requireCode(t, nil, result.ErrorCode)
+	require.EqualValues(t, 2, result.CurrentLeader.LeaderID)
+	require.False(t, h.server.HasHintlessClients(groupID))
 
-func TestLibrdkafkaWithoutIdempotenceIsToldTheLeaderOnlyWithItsLastBatch(t *testing.T) {
-	h := newHarness(t, Config{})
-	h.moveLeader(h.createTopic("events", 1).Groups[0])
-	h.runOnLoop(func() { h.replicas.areResultsHeld = true })
-	client, request := h.connectAs("librdkafka"), newProduceRequest("events", newSizedBatch(1))
-	client.sendRequest(request)
-	client.sendRequest(request)
-	h.waitUntil("both requests are proposed", func() bool { return len(h.replicas.heldResults) == 2 })
-	h.runOnLoop(h.replicas.releaseResults)
-	for _, expected := range []int32{noValue, 2} {
-		require.Equal(t, expected, client.receiveProduceResults(request)[0].CurrentLeader.LeaderID)
-	}
+	result = h.connectAs("librdkafka").produceBatch("events", newSizedBatch(1))
+	requireCode(t, nil, result.ErrorCode)
+	require.EqualValues(t, noValue, result.CurrentLeader.LeaderID)
+	require.True(t, h.server.HasHintlessClients(groupID))
 }
 
 func TestFetchOfAJavaClientIsRefusedInsteadOfRedirected(t *testing.T) {
