@@ -42,7 +42,7 @@ Simulator checks are files in `internal/testing/simulation`, and scenarios are i
 | Simulator | `check_incarnation.go` |
 | Tests | `TestLateAcknowledgementsOfAnEarlierIncarnationAreDropped`, `TestOneStaleIdentityDropsMessageBeforeItsTermApplies` |
 | Scenarios | `rejoin_with_delayed_acknowledgements`, `response_from_earlier_session` |
-| Catch-up rate | [Measured](../docs/performance.md#catch-up) on up to 11.7 GB. In simulated time: `catchup/guarantee_test.go` and `TestThreeRebuildsAtOnceAmong120NodesKeepTheGuaranteedRate`. Nodes [report](../docs/metrics.md#catch-up) each refill. |
+| Catch-up rate | [Measured](kafka-comparison.md#catch-up) on up to 11.7 GB. In simulated time: `catchup/guarantee_test.go` and `TestThreeRebuildsAtOnceAmong120NodesKeepTheGuaranteedRate`. Nodes [report](../docs/metrics.md#catch-up) each refill. |
 
 ## 5. Bounded metadata
 

@@ -88,3 +88,125 @@ Each row is one rebuild, from the start of the drain until the broker is live ag
 
 A rate ladder must come last in a schedule. In one run, Kafka needed almost a minute to deliver the backlog of 13 s at 200,000 and 400,000/s,
 which invalidated the fault phases after it.
+
+## Runs on twelve machines, with clients that do not linger
+
+Unless a section says otherwise, runs use 400 partitions of 5 replicas, 1 KiB records with Zipf keys and 16 tuned producers, on AMD EPYC virtual machines
+whose speed varies between runs. [Benchmarks](../docs/benchmark.md) describes the commands. Latencies are in ms.
+
+The cluster figures are of commit 2c089f9 on 8-core machines and b310e2d on 2-core machines. The first release is cb59ee5.
+Those commits precede the current bug fixes, which [cost some speed](cost-of-the-bug-fixes.md).
+
+### Beside Apache Kafka
+
+Twelve 8-core servers and four 8-core client machines run with TLS, three tailing readers, a backlog reader and 2 minutes of retention.
+Under load a round trip between servers takes 2 ms, and an fsync 0.5 ms. Steal time is 1 to 9%, and tail latency follows it. The network
+is a tunnel that uses the machines' cores. [Kafka 4.4](../docs/benchmark.md#the-setup-of-kafka) runs with its default of no fsync, and with an fsync
+before each acknowledgement, as churnlog does.
+
+    export LOAD_FLAGS="--request-timeout 10s --dial-timeout 5s --reread=false"
+    bench/cluster/compare.sh SYSTEM ... 60000:warm-up=70,steady=20,churn=100,end=18
+
+That is churnlog's schedule, with ten rebuilds. The other systems ran earlier on the same machines, with 45 s or more of warm-up and about
+three rebuilds. Semicolons separate runs. No send failed, and every reader got every record.
+
+| At 60,000 appends/s | churnlog | First release | Kafka, default | Kafka, durable |
+| --- | --- | --- | --- | --- |
+| Without churn: p50 | 11; 11; 11 | 10 | 94; 130 | 557 |
+| p99 | 28; 33; 33 | 38 | 186; 236 | 975 |
+| p99.9 | 36; 49; 42 | 58 | 209; 260 | 1,163 |
+| During rebuilds: p50 | 14; 15; 13 | 12 | 110; 157 | 819 |
+| p99 | 39; 43; 47 | 112 | 1,270; 3,506 | 6,193 |
+| **p99.9** | **57; 69; 86** | 235 | 1,770; 4,489 | 8,454 |
+| Maximum | 126; 164; 293 | 647 | 2,538; 9,724 | 11,914 |
+| Append to reader, p99.9 | 124; 131; 164 | 971 | 1,753; 4,489 | 8,192 |
+| Cores per node, without churn | 0.96; 0.94; 0.97 | 1.77 | 2.46; 2.31 | 3.83 |
+| The same at 6,000/s | 0.61; 0.61; 0.60 | 1.41; 1.42; 1.31 | 1.53 | 2.36 |
+| Worst delay after SIGKILL | 138; 153; 196 | not run | 4,310 | 6,445 |
+| Worst delay after SIGSTOP, with client timeouts of 1 s | 1,720; 1,649; 1,645 | not run | 4,099 | 6,522 |
+
+Default Kafka's first run reassigns 12 partitions at a time, and its second is throttled to 100 MB/s. Durable Kafka is throttled to
+200 MB/s. Both fence a failed broker after 3 s. The [journal](kafka-comparison.md) has the other settings that were tried.
+
+[The floor](../docs/benchmark.md#the-floor-of-a-cluster) with 2 ms batches has a p50 of 6, a p99 of 14 and a p99.9 of 19 on these machines. Those
+are medians of four clients in three runs, whose p99.9 ranges from 10 to 192.
+
+#### Where Kafka wins
+
+- Its readers get a record within 2 ms of the acknowledgement. churnlog's need 5 to 6 ms more, which includes confirming each read with a majority.
+- Default Kafka makes 100 to 250 disk writes per second and server, and churnlog about 2,300. churnlog also writes each byte twice.
+- Its steady latency here is mostly a queue that a faster network would shorten: it serves one request per connection at a time, and
+  a producer sends five. With one, for which franz-go must give up idempotence, its p50 is 41 and its p99.9 is 143.
+
+#### Rebuilds
+
+Each drain starts when the previous node has joined, with cold page caches. The table omits each campaign's first rebuild, which
+has no empty node to drain to, and its last, which adds a refill.
+
+| System | Rebuilds | Disk usage of the node, GB | Seconds from the drain until it has joined again |
+| --- | --- | --- | --- |
+| churnlog | 7 | 2.9 to 3.8 | 6.5 to 9.1 |
+| churnlog | 17 | 4.1 to 4.8 | 9.2 to 15, median 11.5 |
+| First release | 1 | 4.1 | 20 |
+| Kafka, default | 2 | 2.7; 4.0 | 38; 63 |
+| Kafka, default, without any limit | 1 | 5.9 | 49 |
+| Kafka, durable | 2 | 3.7; 3.1 | 46; 27 |
+
+A whole campaign of ten copies 0.98 to 0.99 times the rebuilt nodes' disk usage, of which about a tenth is not partition data. Its first drain runs at
+495 to 580 MB/s, and that of default Kafka without a limit at 516. Beside the same load, plain TCP between all servers carries 1,470 MB/s.
+
+#### Higher rates
+
+Each rate ran three times without churn, for only 3 to 8 s.
+
+| Appends/s | churnlog p50 | p99 | Reader p99 | Cores per node | First release, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 | 6.6; 6.4; 8.7 | 16; 18; 20 | 25; 26; 30 | 0.6 | 14; 19; 20 |
+| 60,000 | 11; 11; 14 | 31; 27; 49 | 47; 40; 90 | 0.9 | 25; 28; 35 |
+| 120,000 | 17; 17; 21 | 59; 64; 57 | 342; 130; 98 | 1.3 | 176; 50; 72 |
+| 200,000 | 23; 23; 28 | 80; 71; 89 | 594; 251; 1,180 | 1.5 | 303; 75; 74 |
+| 300,000 | 34; 35; 42 | 153; 116; 159 | 2,621; 2,048; 2,818 | 1.7 | 1,786; 149; 447 |
+
+In one run per rate, default Kafka keeps p99 within 50 ms at 2,000/s but not at 3,000/s, and durable Kafka at 500/s but not at 2,000/s.
+
+### Catch-up
+
+The [guarantee](../docs/guarantees.md#4-isolated-incarnations) is 60 s per 10 GB, or 167 MB/s. These are all refills of the campaigns above, of 2.5 to 4.5 GB each, as the nodes
+[report](../docs/metrics.md#catch-up) them. Times run from the process start.
+
+| Campaign | MB/s |
+| --- | --- |
+| 1 | 421; 427; 405; 451; 460; 262; 403; 359; 418; 371 |
+| 2 | 434; 412; 272; 355; 456; 417; 386; 388; 434; 395 |
+| 3 | 379; 380; 317; 436; 363; 439; 364; 383; 387; 459 |
+
+The receiver's network limits them: in one measurement beside the same load, plain TCP from eight servers to one carried 311 MB/s.
+With a round trip of 80 ms and 2,000 appends/s, twelve refills of about 1.8 GB [ran at 185 to 214 MB/s](background-transfers.md).
+
+### Twelve small machines
+
+The same workload ran once per system on twelve 2-core servers, with a round trip of 1.8 ms and an fsync of 0.6 ms. Copies saturate
+these machines. churnlog made ten rebuilds in 11 to 41 s each, and the first release three. No send failed, and every check passed.
+
+| At 60,000 appends/s | p50 | p99 | p99.9 | Maximum | Reader p99.9 | Cores per node |
+| --- | --- | --- | --- | --- | --- | --- |
+| The floor, median of four clients | 6 | 22 | 30 | 37 | | |
+| churnlog, without churn | 21 | 70 | 104 | 153 | 141 | 0.67 |
+| **churnlog, during rebuilds** | 50 | 240 | **487** | 964 | 786 | 0.66 |
+| First release, without churn | 24 | 68 | 105 | 180 | 138 | 0.65 |
+| First release, during rebuilds | 40 | 234 | 379 | 537 | 537 | 0.67 |
+
+The refills, of 3.0 to 4.7 GB, ran at 228, 256, 210, 247, 197, 192, 232, 193, **155** and 231 MB/s. During the one that missed the guarantee,
+the receiver was idle for about 10% of the time, and its host withheld about 15%. The first release refilled one partition of 10 to 11.7 GB on such machines at
+172 to 207 MB/s.
+
+### The roofline of one machine
+
+Six processes of the first release and the producers of `bench/peers/run.sh --tls --workloads ladder` share 32 cores and one disk,
+without readers. Figures are medians of three rounds of 4 s. The limits are from `go run ./bench/roofline -duration 1s`.
+
+| Measure | Limit | churnlog | Fraction |
+| --- | --- | --- | --- |
+| Saturation | 198,000/s: a disk of 2.0 GB/s, and 5 replicas that write twice | 164,000/s | 83% |
+| Highest rate with p99 within 25 ms | The same | 80,000/s | 40% |
+| p50 at 200/s | 0.15: two round trips and one fsync, on cores that never sleep | 1.8 | 8% |
