@@ -52,4 +52,4 @@ bug any more, as on 00061e2, and four show known issues. One is a regression:
 | 5dbfe08e to 8b02e9ad | 4 of 6 |
 | 8b02e9ad without a leader hint in the success of a forwarded batch that is not idempotent | 0 of 3 |
 
-A batch that is still in transit when the hint arrives is forwarded, and the next one overtakes it. The audit missed it, because all its libraries are idempotent.
+A batch that is still in transit when the hint arrives is forwarded, and the next one overtakes it. d05d23ea omits that hint. The audit missed it, because all its libraries are idempotent.
