@@ -80,3 +80,28 @@ Nodes made 2,759 stall handovers in 17 minutes. In the one minute without them a
 | The worst delay in rebuilds was 612 ms, against 199 and 243 beside them | No leader held a request for more than 122 ms, so the rest was spent outside it. Not traced | |
 | Readers have 1.3 to 1.53 times the append's p99.9, against 1.5 | The confirmation, above | |
 | Two rebuilds copied 1.48 times their nodes' data, and four at a time 1.78 | The first drain has no successor, and the last refill no drain. These campaigns are too short for anything else | A longer one, with `refill-delay` |
+
+## With remote storage
+
+The same machines and load, with 1 GB preloaded per node and the default local retention. SeaweedFS ran on four more machines of eight cores, with one S3 endpoint.
+Tailing readers checked all 26.4 million records, and no send failed. Nothing was read back from the store by a client.
+
+| Phase | Length, s | p50 / p99 / p99.9 / worst, ms | Readers' p99.9 |
+| --- | --- | --- | --- |
+| Three steady phases | 60 each | 17-18 / 59-65 / 109, 102, 106 / 230-364 | 150-168 |
+| Five rebuilds, each until the cluster is balanced | 60 | 17 / 59 / 95 / 318 | 125 |
+| 12 nodes leave | 30 | 19 / 82 / 172 / 459 | 223 |
+| They return | 35 | 19 / 83 / 146 / 317 | 266 |
+
+| Step, in s | Half | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Drain in a rebuild | 4.2 | 11 | 11 | It held 3.2 GB, against a median of 1.0 |
+| From its successor's join until balanced | 6.1 | 12 | 12 | It received 2.5 GB, at 213 MB/s |
+| Drain of 12 | 2.8 | 3.3 | 4.7 | 2.5 times the median bytes |
+| Refill of 12 | 3.1 | 5.3 | 6.8 | 4.6 times the median bytes. All were balanced 7.2 s after they had joined |
+
+**3. Yes, in 16 of 17 rebuilds.** The five single ones ran before the preload had left the nodes: their sum was 151 GB two minutes into the load, and about 35 GB only after five and a half.
+The fullest node grew for four and a half minutes, to 3.1 GB, which fits a hottest partition that deleted nothing. Whether the store or the pacing of uploads held it back was not traced.
+
+The steady p99.9 of 102 to 109 ms compares with 65 to 103 in the run before, which ended at 103, so the cost of uploads is not separated from the drift. Leaving and returning took it to
+1.7 and 1.4 times the steady value, in phases of only 30 and 35 s.
