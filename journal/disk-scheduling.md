@@ -119,7 +119,7 @@ An idle node's reads can now delay the commits of another process on its disk, a
 
 ## The result on the quiet machine
 
-`bench/run.sh --rate 20000 --rebuilds 3 --duration 30s`, with 00061e2 and 778ad29 alternating. [The manual](../docs/performance.md#churn-on-one-machine) has the table.
+`bench/run.sh --rate 20000 --rebuilds 3 --duration 30s`, with 00061e2 and 778ad29 alternating.
 
 | p99.9 in ms | Steady | Churn |
 | --- | --- | --- |
@@ -166,6 +166,9 @@ The local run on the quiet machine, with only this change between 6a28291 and it
 
 The host withheld 72 s of CPU time in the first run before, and 26 s in the second after. The steady p99.9 fell in each pair, but the ranges overlap, and the p99 did not move.
 So the bursts are at most a part of this tail. The pause under congestion and the run with even keys were not measured alone.
+
+With all later changes, [56f9f12](../docs/performance.md#churn-on-one-machine) had a lower p99.9 than 00061e2 in each of three pairs: 48 to 57 ms against 75 to 148 without churn, and 50 to 206 against 220 to 845 with it.
+Its ratios were 1.0, 4.2 and 2.5. Its runs took 35% more CPU time in about the same wall time, which is not explained. The two-core servers of [a cluster](brief-setup-beside-kafka.md) took no more.
 
 ## Many partitions
 
