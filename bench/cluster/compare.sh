@@ -15,10 +15,12 @@
 #   churn         Rebuilds one server after another. A drain starts when the previous server has joined.
 #   serial-churn  The same, but a drain starts when the previous server has been refilled.
 #   group-churn   Like churn, with GROUP_SIZE servers at a time.
+#   timed-churn   Rebuilds one server every REBUILD_SECONDS. Servers do not wait for each other, which suits large clusters.
 #   leave         Removes the last tenth of the servers at once.
 #   return        Starts them again. It must be the next of these phases after leave.
 #   kill          Sends SIGKILL to the last server, and starts it at the end of the phase.
 #   pause         Sends SIGSTOP to the server before it, and SIGCONT at the end of the phase.
+#   restart       Stops and starts all servers, spread over 10 s.
 #
 # The last rebuild outlasts its phase, and includes the refill. An action that is late delays the next one.
 #
@@ -31,7 +33,8 @@ set -euo pipefail
 : "${TIMEOUT_SECONDS:=120}" # for the start of the cluster, the preload, a rebuild and the last load's check
 : "${PARTITION_COUNT:=400}" "${REPLICA_COUNT:=5}" "${RETENTION_TIME:=2m}"
 : "${DROPS_PAGE_CACHE:=true}"              # on every server before each drain; needs root
-: "${GROUP_SIZE:=4}"
+: "${GROUP_SIZE:=4}" "${REBUILD_SECONDS:=3}" "${SAMPLE_SECONDS:=1}"
+: "${LOAD_SCRIPT:=load.sh}"                # or dense-load.sh, whose topics SETUP_COMMAND should create
 : "${PRELOAD_BYTES:=0}"                    # per server, appended before the first load; needs a long RETENTION_TIME
 : "${SETUP_COMMAND:=}"                     # runs on the first server, before the topics are created
 read -ra topic_flags <<<"${TOPIC_FLAGS:-}" # of `churnlog topic create` for the load's topic
@@ -66,8 +69,10 @@ done
 # format_address INDEX PORT_OFFSET
 format_address() { echo "${hosts[$1]}:$((base_port + 3 * $1 + $2))"; }
 
-# list_server_addresses PORT_OFFSET
-list_server_addresses() { for server_index in "${!servers[@]}"; do format_address "$server_index" "$1"; done | paste -sd,; }
+# list_server_addresses PORT_OFFSET prints at most 16 addresses, spread over the servers.
+list_server_addresses() {
+	for server_index in $(seq 0 $(((server_count + 15) / 16)) $((server_count - 1))); do format_address "$server_index" "$1"; done | paste -sd,
+}
 
 # Kafka's controllers run on the first three clients.
 list_controllers() {
@@ -137,7 +142,10 @@ create_cluster() {
 			((EPOCHSECONDS < deadline)) || fail "init did not succeed within $TIMEOUT_SECONDS s"
 			sleep 1
 		done
-		for server_index in "${!servers[@]}"; do "$system" node wait "host-$server_index" "$timeout_flag"; done
+		until (($("$system" node list | grep -c '\<host-[0-9]') == server_count)); do
+			((EPOCHSECONDS < deadline)) || fail "not all servers joined within $TIMEOUT_SECONDS s"
+			sleep 1
+		done
 		"$system" user create metrics --role read --new-password-file - <<<"$metrics_password"
 	fi
 	bash -ec "$SETUP_COMMAND"
@@ -175,7 +183,7 @@ run_load() {
 	local rate start_time end_time
 	read -r rate start_time end_time < <(awk -v load_index="$1" '$1 == load_index { rate = $2; start = start ? start : $4; end = $5 } END { print rate, start, end }' "$output_directory/phases")
 	sleep_until $((start_time - GAP_SECONDS))
-	"$scripts/load.sh" "$CHURNLOG_BROKERS" "$((index - server_count + 1))/$client_count" "$(date -ud "@$start_time" +%FT%TZ)" \
+	"$scripts/$LOAD_SCRIPT" "$CHURNLOG_BROKERS" "$((index - server_count + 1))/$client_count" "$(date -ud "@$start_time" +%FT%TZ)" \
 		--rate "$rate" --retention-time "$RETENTION_TIME" --warm-up 0s --duration "$((end_time - start_time))s" \
 		--backlog-reader=$(($1 == 0)) "${load_flags[@]}" >"$output_directory/load-$1.json" || echo "load $1 failed with status $?"
 	publish_milestone "checked-$1-$index"
@@ -247,7 +255,19 @@ run_churn() {
 	done
 }
 
-# run_return GROUP_NAME
+# run_timed_churn START_TIME END_TIME
+run_timed_churn() {
+	local time
+	for ((time = $1; time < $2; time += REBUILD_SECONDS, rebuild_index++)); do
+		if ((rebuild_index % server_count == index)); then
+			sleep_until "$time"
+			remove_server "$rebuild_index" "$index"
+			join_server "$rebuild_index"
+		fi
+	done
+}
+
+# run_return GROUP_NAME END_TIME
 run_return() {
 	if ((index >= leaving_servers[0])); then
 		# All have left before one returns, so that no drain gets a successor.
@@ -260,6 +280,8 @@ run_return() {
 		log_event balanced
 		publish_milestone "returned-$1"
 	fi
+	# The logins of all servers at the leader of "milestones" would disturb the phase.
+	sleep_until "$2"
 	wait_for_milestone "returned-$1" $((EPOCHSECONDS + 2 * TIMEOUT_SECONDS)) >/dev/null
 }
 
@@ -273,6 +295,7 @@ run_phases() {
 		case $phase:$((server_count - index)) in
 		churn:* | serial-churn:*) run_churn "$phase" "$end_time" 1 ;;
 		group-churn:*) run_churn "$phase" "$end_time" "$GROUP_SIZE" ;;
+		timed-churn:*) run_timed_churn "$start_time" "$end_time" ;;
 		leave:*)
 			leave_name=leave$start_time
 			if ((index >= leaving_servers[0])); then
@@ -280,7 +303,13 @@ run_phases() {
 				publish_milestone "left-$leave_name-$index"
 			fi
 			;;
-		return:*) run_return "$leave_name" ;;
+		return:*) run_return "$leave_name" "$end_time" ;;
+		restart:*)
+			sleep "$((index * 10000 / server_count))e-3"
+			operate_node stop
+			operate_node start
+			if ((index == server_count - 1)); then wait_until_balanced && log_event balanced; fi
+			;;
 		kill:1)
 			operate_node stop KILL
 			sleep_until "$end_time"
@@ -324,9 +353,9 @@ job_ids=()
 trap clean_up EXIT
 
 start_process
-start_job "$scripts/sample.sh" 1 "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
+start_job "$scripts/sample.sh" "$SAMPLE_SECONDS" "$directory" >"$output_directory/$( ((index < server_count)) && echo server || echo client).csv"
 if ((index < server_count)) && ! is_kafka; then
-	start_job churnlog bench record --admin "$(format_address "$index" 2)" --sample-interval 2s >"$output_directory/timings.jsonl"
+	start_job churnlog bench record --admin "$(format_address "$index" 2)" --sample-interval "$((2 * SAMPLE_SECONDS))s" >"$output_directory/timings.jsonl"
 fi
 if ((index == 0)); then create_cluster; fi
 if ((index >= server_count)); then preload_topic; fi
