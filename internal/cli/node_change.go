@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,10 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-const removedState = "removed"
+const (
+	removedState    = "removed"
+	obstacleTimeout = 5 * time.Second
+)
 
 func newNodeDrainCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -158,9 +162,18 @@ func (c nodeCall) runChange(change func(context.Context, *admin.Client) (result 
 	return c.printResult(c.command, result, fmt.Sprintf("%s is %s\n", result.NodeSelector, state))
 }
 
-// printDrainObstacles prints what hinders a drain or removal that has started.
+// printDrainObstacles prints what hinders a drain or removal that has started, unless the preview exceeds obstacleTimeout.
 func (c nodeCall) printDrainObstacles(ctx context.Context, client *admin.Client, result admin.NodeResult) error {
-	preview, err := client.PreviewDrain(ctx, result.NodeSelector)
+	if result.IsRetired {
+		return nil
+	}
+	previewCtx, cancel := context.WithTimeout(ctx, obstacleTimeout)
+	defer cancel()
+	preview, err := client.PreviewDrain(previewCtx, result.NodeSelector)
+	if err != nil && previewCtx.Err() != nil && ctx.Err() == nil {
+		c.display.PrintWarning(fmt.Sprintf("the controller did not say within %s whether the other nodes have room; `churnlog move list` shows blocked moves", obstacleTimeout))
+		return nil
+	}
 	if shortage := preview.Check(); shortage != nil {
 		c.display.PrintWarning(shortage.Error() + ". " + capacityHint)
 	}

@@ -52,10 +52,14 @@ func (c *Client) Init(ctx context.Context) (InitResult, error) {
 // GetCluster returns the status of the cluster. It returns an estimate only after one
 // attempt per configured address has failed to reach the controller leader.
 func (c *Client) GetCluster(ctx context.Context) (Cluster, error) {
+	return c.getQueriedCluster(ctx, "")
+}
+
+func (c *Client) getQueriedCluster(ctx context.Context, query string) (Cluster, error) {
 	var latest Cluster
 	attemptCount := 0
 	err := c.retry(ctx, func() error {
-		cluster, err := c.pollCluster(ctx)
+		cluster, err := c.pollQueriedCluster(ctx, query)
 		if cluster.ClusterID != "" {
 			latest = cluster
 		}
@@ -109,9 +113,23 @@ func (c *Client) WaitForCondition(ctx context.Context, condition Condition) (Clu
 // pollCluster makes one attempt to get the status from the controller leader. It
 // returns an estimate together with a retryable error.
 func (c *Client) pollCluster(ctx context.Context) (Cluster, error) {
+	return c.pollQueriedCluster(ctx, "")
+}
+
+// pollNode is pollCluster for the incarnations of one node. Its cost does not depend on the groups.
+func (c *Client) pollNode(ctx context.Context, selector NodeSelector) (Cluster, error) {
+	return c.pollQueriedCluster(ctx, formatNodeQuery(selector))
+}
+
+// formatMembershipQuery selects the status of a node without Node.IsConfirmed.
+func formatMembershipQuery(selector NodeSelector) string {
+	return formatNodeQuery(selector) + "&" + probeParameter + "=false"
+}
+
+func (c *Client) pollQueriedCluster(ctx context.Context, query string) (Cluster, error) {
 	var cluster Cluster
 	err := c.useNode(ctx, func(ctx context.Context, address string) error {
-		if err := c.CallNode(ctx, address, Request{Method: http.MethodGet, Path: "/v1/cluster"}, &cluster); err != nil {
+		if err := c.CallNode(ctx, address, Request{Method: http.MethodGet, Path: "/v1/cluster" + query}, &cluster); err != nil {
 			return err
 		}
 		c.learnCluster(cluster)

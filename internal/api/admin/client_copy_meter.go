@@ -10,6 +10,8 @@ import (
 
 const (
 	copySampleInterval = time.Second
+	// copySamplePauseFactor times the duration of a sample is the least pause after it.
+	copySamplePauseFactor = 20
 	// maxCopySamples is the number of samples over which a wait computes its rate.
 	maxCopySamples = 15
 )
@@ -42,10 +44,11 @@ func (m *copyMeter) measureProgress(ctx context.Context) CopyProgress {
 		return m.progress
 	}
 	var list MoveList
+	startTime := time.Now()
 	if m.client.callOnce(ctx, Request{Method: http.MethodGet, Path: movesPath}, &list) == nil {
 		m.recordSample(list.Moves, time.Now())
 	}
-	m.nextSampleTime = time.Now().Add(copySampleInterval)
+	m.nextSampleTime = time.Now().Add(max(copySampleInterval, copySamplePauseFactor*time.Since(startTime)))
 	return m.progress
 }
 

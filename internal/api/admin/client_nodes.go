@@ -96,7 +96,10 @@ func (c *Client) postNodeChange(ctx context.Context, path string, body any, shou
 // incarnation that is being removed. It also returns for a retired NodeID.
 func (c *Client) WaitUntilLive(ctx context.Context, selector NodeSelector) (result NodeResult, err error) {
 	err = c.retryWait(ctx, selector, selector.isAwaitingJoin, func() error {
-		result, _, err = c.pollLiveNode(ctx, selector)
+		cluster, err := c.pollNode(ctx, selector)
+		if err == nil {
+			result, err = c.selectLiveNode(ctx, cluster, selector)
+		}
 		return err
 	})
 	return result, err
@@ -110,8 +113,11 @@ func (c *Client) WaitUntilCaughtUp(ctx context.Context, selector NodeSelector) (
 		return selector.isAwaitingJoin(changes) || changes.IncomingMoveCount > 0
 	}
 	err = c.retryWait(ctx, selector, isPending, func() error {
-		var cluster Cluster
-		if result, cluster, err = c.pollLiveNode(ctx, selector); err != nil || result.IsRetired {
+		cluster, err := c.pollCluster(ctx)
+		if err != nil {
+			return err
+		}
+		if result, err = c.selectLiveNode(ctx, cluster, selector); err != nil || result.IsRetired {
 			return err
 		}
 		node, _ := cluster.FindNode(result.NodeSelector)
@@ -142,22 +148,18 @@ func (s NodeSelector) isAwaitingJoin(changes LocalChanges) bool {
 	return s.NodeID == 0 && (changes.State == "" || changes.State == NodeRemoving)
 }
 
-// pollLiveNode returns a pendingError until the selected node is live or retired.
-func (c *Client) pollLiveNode(ctx context.Context, selector NodeSelector) (NodeResult, Cluster, error) {
-	cluster, err := c.pollCluster(ctx)
-	if err != nil {
-		return NodeResult{}, cluster, err
-	}
+// selectLiveNode returns a pendingError unless the selected node is live in cluster, or retired.
+func (c *Client) selectLiveNode(ctx context.Context, cluster Cluster, selector NodeSelector) (NodeResult, error) {
 	switch node, exists := cluster.FindNode(selector); {
 	case selector.NodeID == 0 && (!exists || node.State == NodeRemoving):
-		return NodeResult{}, cluster, &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
+		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s has not joined", selector)}}
 	case !exists || selector.Name != "" && selector.Name != node.Name:
 		preview, err := c.PreviewDrain(ctx, selector) // tells a retired ID from a wrong one
-		return preview.NodeResult, cluster, err
+		return preview.NodeResult, err
 	case node.IsConfirmed == nil || !*node.IsConfirmed:
-		return NodeResult{}, cluster, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
+		return NodeResult{}, &pendingError{Progress{Summary: fmt.Sprintf("%s is not live", node.getSelector())}}
 	default:
-		return NodeResult{NodeSelector: node.getSelector()}, cluster, nil
+		return NodeResult{NodeSelector: node.getSelector()}, nil
 	}
 }
 
@@ -168,7 +170,7 @@ func (c *Client) resolveNode(ctx context.Context, selector NodeSelector, replace
 	if selector.NodeID == 0 {
 		selector.NodeID, err = c.resolveName(ctx, selector, replacementTimeout)
 	} else {
-		_, err = c.GetCluster(ctx) // learns other addresses, since a removal may end the node in use
+		_, err = c.getQueriedCluster(ctx, formatMembershipQuery(selector)) // learns other addresses, since a removal may end the node in use
 	}
 	return selector, err
 }
@@ -179,7 +181,7 @@ func (c *Client) resolveName(ctx context.Context, selector NodeSelector, replace
 	var nodeID identity.NodeID
 	joinWait, replacementWait := gracePeriod{duration: joinTimeout}, gracePeriod{duration: replacementTimeout}
 	err := c.retry(ctx, func() error {
-		cluster, err := c.pollCluster(ctx)
+		cluster, err := c.pollNode(ctx, selector)
 		if err != nil {
 			return err
 		}
@@ -212,8 +214,9 @@ func (c *Client) WaitUntilRemoved(ctx context.Context, nodeID identity.NodeID) e
 // WaitUntilPredecessorsAreRemoved returns once no earlier incarnation of selector is a member. The
 // machine may still have the disk of one, with the only copy of a partition.
 func (c *Client) WaitUntilPredecessorsAreRemoved(ctx context.Context, selector NodeSelector) error {
+	poller := departurePoller{client: c, selector: selector}
 	return c.retry(ctx, func() error {
-		cluster, err := c.pollCluster(ctx)
+		cluster, err := poller.pollCluster(ctx)
 		for _, node := range cluster.Nodes {
 			if err == nil && node.Name == selector.Name && node.NodeID < selector.NodeID {
 				summary := fmt.Sprintf("the earlier %s still has %s", node.getSelector(), english.Plural(node.ReplicaCount, "replica", ""))
@@ -232,8 +235,14 @@ func (c *Client) waitForDrain(ctx context.Context, nodeID identity.NodeID, isFin
 		isLeaving := changes.State == NodeDraining || changes.State == NodeDrained || changes.State == NodeRemoving
 		return isLeaving && !isFinished(Node{ReplicaCount: changes.ReplicaCount})
 	}
-	return c.retryWait(ctx, NodeSelector{NodeID: nodeID}, isPending, c.newNodePoll(ctx, nodeID, func(node Node, blockers []string) error {
+	selector := NodeSelector{NodeID: nodeID}
+	poller := departurePoller{client: c, selector: selector}
+	return c.retryWait(ctx, selector, isPending, func() error {
+		cluster, err := poller.pollCluster(ctx)
+		node, exists := cluster.FindNode(selector)
 		switch {
+		case err != nil || !exists:
+			return err
 		case node.State == NodeActive || node.State == NodeMaintenance:
 			return fmt.Errorf("%s is active: its drain was canceled", node.getSelector())
 		case isFinished(node):
@@ -241,20 +250,8 @@ func (c *Client) waitForDrain(ctx context.Context, nodeID identity.NodeID, isFin
 		}
 		summary := fmt.Sprintf("%s still has %s and %s",
 			node.getSelector(), english.Plural(node.ReplicaCount, "replica", ""), english.Plural(node.LeaderCount, "leader", ""))
-		pending := steps.reportPending(node.ReplicaCount, summary, blockers)
+		pending := steps.reportPending(node.ReplicaCount, summary, cluster.Blockers)
 		pending.Copy = copies.measureProgress(ctx)
 		return pending
-	}))
-}
-
-// newNodePoll returns an attempt that succeeds if a node is retired, and otherwise has the result of check.
-func (c *Client) newNodePoll(ctx context.Context, nodeID identity.NodeID, check func(node Node, blockers []string) error) func() error {
-	return func() error {
-		cluster, err := c.pollCluster(ctx)
-		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
-		if err != nil || !exists {
-			return err
-		}
-		return check(node, cluster.Blockers)
-	}
+	})
 }

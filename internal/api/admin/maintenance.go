@@ -99,15 +99,19 @@ func (c *Client) EndMaintenance(ctx context.Context, selector NodeSelector) (Nod
 // It fails if the maintenance ends first.
 func (c *Client) WaitUntilLeaderless(ctx context.Context, nodeID identity.NodeID) error {
 	var steps stepCounter
-	return c.retry(ctx, c.newNodePoll(ctx, nodeID, func(node Node, blockers []string) error {
+	return c.retry(ctx, func() error {
+		cluster, err := c.pollCluster(ctx)
+		node, exists := cluster.FindNode(NodeSelector{NodeID: nodeID})
 		switch {
+		case err != nil || !exists:
+			return err
 		case node.MaintenanceEndUnixMillis == 0:
 			return fmt.Errorf("the maintenance of %s has expired or was ended", node.getSelector())
 		case node.LeaderCount == 0:
 			return nil
 		}
-		return steps.reportPending(node.LeaderCount, fmt.Sprintf("%s is in maintenance and still leads %d of its groups", node.getSelector(), node.LeaderCount), blockers)
-	}))
+		return steps.reportPending(node.LeaderCount, fmt.Sprintf("%s is in maintenance and still leads %d of its groups", node.getSelector(), node.LeaderCount), cluster.Blockers)
+	})
 }
 
 func (s *server) startMaintenance(request *http.Request) (NodeResult, error) {

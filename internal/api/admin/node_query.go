@@ -16,6 +16,9 @@ const (
 	nodeIDParameter   = "node_id"
 )
 
+// probeParameter, set to false, is controller.StatusScope.SkipsProbe.
+const probeParameter = "probe"
+
 // formatNodeQuery requires that the same fields are set in all selectors.
 func formatNodeQuery(selectors ...NodeSelector) string {
 	query := url.Values{}
@@ -50,6 +53,16 @@ func parseNodeQuery(rawQuery string) ([]NodeSelector, error) {
 		nodeIDs = append(nodeIDs, identity.NodeID(nodeID))
 	}
 	return PairNodeSelectors(query[nodeNameParameter], nodeIDs)
+}
+
+func parseSingleNodeQuery(rawQuery string) (NodeSelector, error) {
+	selectors, err := parseNodeQuery(rawQuery)
+	if err != nil {
+		return NodeSelector{}, err
+	} else if len(selectors) != 1 {
+		return NodeSelector{}, fmt.Errorf("%w: the query selects %d nodes, expected one", errcode.ErrInvalidArgument, len(selectors))
+	}
+	return selectors[0], nil
 }
 
 // PairNodeSelectors combines the elements with equal indexes. One of the lists may be empty.

@@ -29,7 +29,7 @@ func (s *server) listRoutes() map[requirement]map[string]http.HandlerFunc {
 
 			metricsRoute: s.Metrics.ServeHTTP,
 
-			"GET /v1/cluster":        serveJSON(s.getCluster),
+			"GET /v1/cluster":        serveJSON(s.getQueriedCluster),
 			"GET /v1/nodes":          serveJSON(s.listNodes),
 			"GET /v1/upgrade":        serveJSON(s.getUpgrade),
 			"GET /v1/local/replicas": serveJSON(s.getLocalReplicas),

@@ -13,7 +13,28 @@ func (s *server) initCluster(request *http.Request) (InitResult, error) {
 }
 
 func (s *server) getCluster(request *http.Request) (Cluster, error) {
-	status, err := sched.Await(request.Context(), s.Loop, s.Core.Agent.GetClusterStatus)
+	return s.getScopedCluster(request, controller.StatusScope{})
+}
+
+// getQueriedCluster is limited to one node if the query selects one.
+func (s *server) getQueriedCluster(request *http.Request) (Cluster, error) {
+	query := request.URL.Query()
+	if !query.Has(nodeNameParameter) && !query.Has(nodeIDParameter) {
+		return s.getCluster(request)
+	}
+	skipsProbe := query.Get(probeParameter) == "false"
+	if skipsProbe {
+		query.Del(probeParameter)
+	}
+	selector, err := parseSingleNodeQuery(query.Encode())
+	if err != nil {
+		return Cluster{}, err
+	}
+	return s.getScopedCluster(request, controller.StatusScope{Name: selector.Name, NodeID: selector.NodeID, SkipsProbe: skipsProbe})
+}
+
+func (s *server) getScopedCluster(request *http.Request, scope controller.StatusScope) (Cluster, error) {
+	status, err := sched.Await(request.Context(), s.Loop, func(done func(controller.Status, error)) { s.Core.Agent.GetScopedStatus(scope, done) })
 	if err != nil {
 		return Cluster{}, err
 	}

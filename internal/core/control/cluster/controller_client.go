@@ -74,7 +74,12 @@ func (a *Agent) Submit(request controller.Request, done func(*metadata.View, err
 // after the call. If no leader answers, the status describes what this node knows.
 // It fails only on a node that is not a current member.
 func (a *Agent) GetClusterStatus(done func(controller.Status, error)) {
-	callController(a, statusMethod, struct{}{}, func(status controller.Status, err error) {
+	a.GetScopedStatus(controller.StatusScope{}, done)
+}
+
+// GetScopedStatus is GetClusterStatus, but the status may be limited to scope.
+func (a *Agent) GetScopedStatus(scope controller.StatusScope, done func(controller.Status, error)) {
+	callController(a, statusMethod, scope, func(status controller.Status, err error) {
 		if err != nil && a.checkMember() == nil {
 			status, err = controller.EstimateStatus(a.GetView(), a, a.config.Host, err), nil
 			status.Blockers = append(a.survey.describeWait(), status.Blockers...)

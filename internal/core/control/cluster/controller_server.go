@@ -31,7 +31,8 @@ var (
 	// The request of readViewMethod is the caller's view version.
 	readViewMethod = transport.Method[uint64, viewUpdate]{Name: "controller.read_view"}
 	reportMethod   = transport.Method[controller.Report, controller.ReportResponse]{Name: "controller.report"}
-	statusMethod   = transport.Method[struct{}, controller.Status]{Name: "controller.status"}
+	// A leader that supports no cluster version above 3 ignores the scope.
+	statusMethod = transport.Method[controller.StatusScope, controller.Status]{Name: "controller.status"}
 )
 
 type submission struct {
@@ -90,8 +91,12 @@ func (a *Agent) registerControllerMethods() {
 	handleAsLeader(a, reportMethod, func(from identity.NodeID, report controller.Report, respond func(controller.ReportResponse, error)) {
 		respond(a.controller.HandleReport(from, report), nil)
 	})
-	handleAsLeader(a, statusMethod, func(_ identity.NodeID, _ struct{}, respond func(controller.Status, error)) {
-		a.statusPoll.call(respond)
+	handleAsLeader(a, statusMethod, func(_ identity.NodeID, scope controller.StatusScope, respond func(controller.Status, error)) {
+		if scope == (controller.StatusScope{}) {
+			a.statusPoll.call(respond)
+		} else {
+			a.controller.CollectNodeStatus(scope, respond)
+		}
 	})
 }
 

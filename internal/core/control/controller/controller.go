@@ -42,6 +42,7 @@ type SoftState interface {
 	IsDeparting(identity.NodeID) bool
 	HasAnnouncedPresence(identity.NodeID) bool
 	GetLeader(identity.GroupID) replica.Leader
+	CountLeaders(identity.NodeID) int
 	HasControllerContact() bool
 }
 

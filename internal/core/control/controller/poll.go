@@ -12,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
-	"github.com/churnlog/churnlog/internal/core/peer/health"
 	"github.com/churnlog/churnlog/internal/core/peer/transport"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -155,11 +154,8 @@ func (r *pollRun) usesLink(m *member) bool {
 	return !r.hasAnswered(m.id) && (isVoter || r.roundCount > 1)
 }
 
-// waitsFor excludes the nodes for which a call would take seconds, or would need a dial that is likely to fail.
 func (r *pollRun) waitsFor(m *member) bool {
-	c := r.controller
-	isSlow := m.health.MayBeDelayed() || m.health == health.Disconnected && !c.isLinked(m)
-	return !r.hasFailed[m.id] && (!isSlow || m.id == c.config.NodeID)
+	return !r.hasFailed[m.id] && !r.controller.isSlowToCall(m)
 }
 
 func (r *pollRun) hasAnswered(nodeID identity.NodeID) bool { return r.responses[nodeID].NodeID != 0 }
@@ -185,8 +181,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		m := c.members[nodeID]
 		node.isConfirmed = hasAnswered && m.isLive
 		node.IsLive = m.isLive || c.isAwaitingContact(nodeID)
-		// The poll does not wait for a node whose network has failed.
-		node.IsConfirmed = new(node.isConfirmed || m.getHealth().HasFailedNetwork())
+		node.IsConfirmed = new(m.isConfirmed(hasAnswered))
 		// Placement decides nothing about a node before it is in service.
 		node.IsAwaitingReplicas = node.State == metadata.NodeActive.String() && !input.GetNodeStatus(nodeID).IsLive
 		node.health, node.healthReason = m.getHealth(), c.explainHealth(nodeID)

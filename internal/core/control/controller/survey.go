@@ -84,14 +84,21 @@ func (f *findings) describe(subject string) []string {
 func newSurvey(view *metadata.View, soft SoftState) *survey {
 	s := &survey{view: view, nodes: map[identity.NodeID]*surveyedNode{}, leaders: map[identity.GroupID]surveyedLeader{}}
 	for node := range view.Nodes() {
-		status := NodeStatus{
-			ID: node.ID, Name: node.Name, Zone: node.Zone, BrokerID: node.BrokerID, State: DescribeNodeState(view, node),
-			ReplicaCount: view.CountReplicas(node.ID), Addresses: soft.GetAddresses(node.ID),
-			MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
-		}
-		s.nodes[node.ID] = &surveyedNode{NodeStatus: status}
+		s.nodes[node.ID] = &surveyedNode{NodeStatus: newNodeStatus(view, soft, node)}
 	}
 	return s
+}
+
+func newNodeStatus(view *metadata.View, soft SoftState, node metadata.Node) NodeStatus {
+	return NodeStatus{
+		ID: node.ID, Name: node.Name, Zone: node.Zone, BrokerID: node.BrokerID, State: DescribeNodeState(view, node),
+		ReplicaCount: view.CountReplicas(node.ID), Addresses: soft.GetAddresses(node.ID),
+		MaintenanceEndUnixMillis: node.MaintenanceEndUnixMillis,
+	}
+}
+
+func compareNodeStatuses(left, right NodeStatus) int {
+	return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(right.ID, left.ID))
 }
 
 // recordLeader keeps, of the confirmed nodes that claim a group, the one with the highest term.
@@ -276,9 +283,7 @@ func (s *survey) inspectNodes() []NodeStatus {
 		}
 		statuses = append(statuses, node.NodeStatus)
 	}
-	slices.SortFunc(statuses, func(left, right NodeStatus) int {
-		return cmp.Or(cmp.Compare(left.Name, right.Name), cmp.Compare(right.ID, left.ID))
-	})
+	slices.SortFunc(statuses, compareNodeStatuses)
 	return statuses
 }
 
