@@ -50,6 +50,19 @@ nodes empty, and their refill counted as moves of the restart. The two now exit 
 
 **Limits.** Machines that exit in order, one after another, and get no replacement look like a rolling restart, and keep the five minutes.
 
+## Dense nodes
+
+A node with 25,000 replicas was killed, and started again after 15 s. It was live after 20 s, and by then 4,000 to 7,800 of its replicas had been repaired elsewhere.
+Balance moved each back, so the cluster was healthy after 37 to 148 s. It had taken 13 s while plans were slower. The transfers of the other nodes summed to those of the returning one, which showed the cause.
+
+| Option | Verdict |
+| --- | --- |
+| Do not count moves for balance against health | The copies remain, and a rolling restart would stop the next node during them. |
+| Start at 10 s, at a low rate | Protects few groups, and still moves hundreds twice. |
+| **Wait as long as the repair would take, 2 ms per replica** | Chosen. It at most doubles the time at risk, changes nothing up to 5,000 replicas, and ends with a second failure. |
+
+On five cores of a busy machine, no replica moved afterward, and the cluster was healthy after 45 s in one run and 6.8 s in the next.
+
 ## The default replica count
 
 A topic that was created on one node kept one replica. It now follows the number of nodes up to 3. Two replicas tolerate no failure, but they survive the

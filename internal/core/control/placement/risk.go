@@ -22,6 +22,9 @@ const (
 	nodesPerLostNode = 2 * nodesPerDownNode
 	// If several nodes lag, and more than one in nodesPerLaggingNode, the load is too high for any machine, and no move helps.
 	nodesPerLaggingNode = 8
+	// moveOverhead is the time per replica that a repair needs without any bytes. The only node that is down is lost once it has been
+	// down for as long as its repair would take, which at most doubles the time at risk. See journal/repair-by-risk.md.
+	moveOverhead = 2 * time.Millisecond
 )
 
 // failureModel tells outages from the failures of single nodes.
@@ -47,11 +50,14 @@ func (f *failureModel) classifyDownNodes() {
 			}
 		}
 	}
-	hostCount, lostCount, laggingCount := 0, 0, 0
+	hostCount, downCount, lostCount, laggingCount := 0, 0, 0, 0
 	for _, n := range f.nodes {
 		hostCount += int(penalizeIf(f.countsAsHost(n)))
+		downCount += int(penalizeIf(!n.IsLive && f.view.CountReplicas(n.id) > 0))
 		laggingCount += int(penalizeIf(n.WasLagging))
-		if n.isLost = f.detectLoss(n); n.isLost && f.view.CountReplicas(n.id) > 0 {
+	}
+	for _, n := range f.nodes {
+		if n.isLost = f.detectLoss(n, downCount); n.isLost && f.view.CountReplicas(n.id) > 0 {
 			lostCount++
 		}
 	}
@@ -68,11 +74,15 @@ func (f *failureModel) countsAsHost(n *node) bool {
 	return n.state != metadata.NodeRemoving && !f.isSuperseded(n) && (n.IsLive || f.view.CountReplicas(n.id) > 0)
 }
 
-func (f *failureModel) detectLoss(n *node) bool {
+func (f *failureModel) detectLoss(n *node, downCount int) bool {
 	if n.IsLive || n.Health.MayBeDelayed() || n.isInMaintenance || f.isOutage {
 		return false
 	}
-	if n.Downtime >= f.limits.RiskTimeout && !n.IsExpectedBack {
+	timeout := f.limits.RiskTimeout
+	if downCount == 1 {
+		timeout = max(timeout, time.Duration(f.view.CountReplicas(n.id))*moveOverhead)
+	}
+	if n.Downtime >= timeout && !n.IsExpectedBack {
 		return true
 	}
 	// An earlier controller leader may have known more, and has started the repair. One that only makes way for a drain is no such evidence.

@@ -38,6 +38,28 @@ func TestOnlyGroupsThatTheNextFailureWouldStopAreRepairedEarly(t *testing.T) {
 	require.Positive(t, c.view.CountReplicas(2))
 }
 
+func TestDenseNodeIsRepairedAfterTheDurationOfItsRepairOrASecondFailure(t *testing.T) {
+	for _, hasSecondFailure := range []bool{false, true} {
+		c := newTestCluster(t, 1, 6, 1)
+		c.createTopic(12_000, 3)
+		countRepairs := func() int {
+			c.executePlan()
+			return c.countGroups(func(g metadata.Group) bool { return g.MoveReason == metadata.ReasonRepair })
+		}
+		repairTime := time.Duration(c.view.CountReplicas(2)) * moveOverhead
+		require.Greater(t, repairTime, c.limits.RiskTimeout)
+		c.stopNode(2, repairTime-1)
+		require.Zero(t, countRepairs())
+
+		if hasSecondFailure {
+			c.stopNode(3, time.Second)
+		} else {
+			c.stopNode(2, repairTime)
+		}
+		require.Positive(t, countRepairs())
+	}
+}
+
 func TestRepairByRiskKeepsTheDiskLimit(t *testing.T) {
 	c := newTestCluster(t, 1, 4, 1)
 	c.createTopic(8, 3)
