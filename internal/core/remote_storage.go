@@ -23,6 +23,9 @@ func (c *Core) startRemoteStorage() {
 		GetPolicy:     c.getRemotePolicy,
 		GetAgreedTime: c.Clock.GetAgreedTime,
 		Limits:        c.config.RemoteLimits,
+		SendCommit: func(groupID identity.GroupID, commit remote.Commit, done func(error)) {
+			c.RemoteAdmin.SendCommit(groupID, commit, done)
+		},
 	})
 	c.RemoteCollector = remotegc.NewCollector(remotegc.Config{
 		Loop:           environment.Loop,

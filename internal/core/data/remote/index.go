@@ -42,7 +42,10 @@ func (s *Service) planIndexEdit(state *partitionState, _ time.Time) *leadertask.
 		if err := session.PutBytes(key.String(), content); err != nil {
 			return err
 		}
-		return verifyUpload(session, key, summary.GetObjectBytes())
+		if err := session.CheckStoreID(); err != nil { // between the two, as in uploader.putObject
+			return err
+		}
+		return session.VerifySegment(key, summary.GetObjectBytes())
 	}
 	return s.newIndexStep(state, upload, func(err error) ([]byte, error) {
 		if err == nil && (check != s.check || !s.mayUpload(state.groupID)) {

@@ -5,8 +5,14 @@ import (
 	"time"
 )
 
-// maxRollBytesDivisor bounds how far Limits.MaxActiveBytes lowers Limits.RollBytes, and with it the number of objects.
-const maxRollBytesDivisor = 128
+const (
+	// maxRollBytesDivisor bounds how far Limits.MaxActiveBytes lowers Limits.RollBytes, and with it the number of objects.
+	maxRollBytesDivisor = 128
+	// Limits.MaxActiveBytes holds for each replicasPerActiveBound replicas, up to maxActiveBoundScale times. A node with
+	// thousands of replicas needs tens of seconds for their moves anyway, and would otherwise write very small objects.
+	replicasPerActiveBound = 2048
+	maxActiveBoundScale    = 4
+)
 
 // Limits are the sizes and intervals of a Service. Zero selects the default of each. A simulation
 // lowers them to reach every path with little data.
@@ -26,6 +32,10 @@ type Limits struct {
 	CacheBytes int64
 	// AuditInterval (24 hours) is how often a leader compares its segments with a listing.
 	AuditInterval time.Duration
+}
+
+func (l Limits) getMaxActiveBytes(replicaCount int) int64 {
+	return min(max(l.MaxActiveBytes*int64(replicaCount)/replicasPerActiveBound, l.MaxActiveBytes), maxActiveBoundScale*l.MaxActiveBytes)
 }
 
 func (l Limits) applyDefaults() Limits {

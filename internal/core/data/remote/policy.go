@@ -70,17 +70,16 @@ func hasAge(appendMillis, ageMillis int64, now time.Time) bool {
 	return !now.IsZero() && appendMillis <= now.UnixMilli()-ageMillis
 }
 
-// chooseRollBytes returns the size from which active segments roll. That is limits.RollBytes, unless the active
-// segments of the node exceed limits.MaxActiveBytes. It is then the size to which the largest ones must
-// shrink for all to fit, so that the fewest and largest objects result. It sorts activeSizes.
+// chooseRollBytes returns the size from which active segments roll. That is limits.RollBytes, unless the active segments
+// of the node exceed their bound. The largest ones then roll until the others fit, so that the fewest and largest objects
+// result, and segments that grow alike do not roll together. It sorts activeSizes.
 func chooseRollBytes(activeSizes []int64, limits *Limits) int64 {
 	slices.Sort(activeSizes)
-	remainingBytes := limits.MaxActiveBytes
-	for index, sizeBytes := range activeSizes {
-		if shareBytes := remainingBytes / int64(len(activeSizes)-index); sizeBytes > shareBytes {
-			return min(max(shareBytes, limits.RollBytes/maxRollBytesDivisor), limits.RollBytes)
+	remainingBytes := limits.getMaxActiveBytes(len(activeSizes))
+	for _, sizeBytes := range activeSizes {
+		if remainingBytes -= sizeBytes; remainingBytes < 0 {
+			return min(max(sizeBytes, limits.RollBytes/maxRollBytesDivisor), limits.RollBytes)
 		}
-		remainingBytes -= sizeBytes
 	}
 	return limits.RollBytes
 }

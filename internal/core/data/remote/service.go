@@ -43,6 +43,7 @@ var errNoStore = fmt.Errorf("this node knows no object store: %w", errcode.ErrUn
 type Replicas interface {
 	ScanStandings(visit func(replica.Standing), done func())
 	GetStatus(identity.GroupID) (replica.Status, bool)
+	Propose(proposals []*replica.Proposal, timeout time.Duration, done func())
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
 }
 
@@ -57,7 +58,9 @@ type Config struct {
 	GetPolicy func(identity.GroupID) (policy Policy, isEnabled bool)
 	// GetAgreedTime returns the cluster time, or zero.
 	GetAgreedTime func() time.Time
-	Limits        Limits
+	// SendCommit calls ProposeCommit on the leader of a group, and done in a later task.
+	SendCommit func(groupID identity.GroupID, commit Commit, done func(error))
+	Limits     Limits
 }
 
 // Service serves all partitions of one node. Without a store it has no queue and no timer.
@@ -73,6 +76,7 @@ type Service struct {
 	check *storeCheck
 	// writeCheck runs from repeated failures of uploads until a write succeeds, also once this node has no upload left.
 	writeCheck *storeCheck
+	idCheck    *idCheck
 	clusterID  identity.ClusterID
 	pollTimer  sched.Timer
 	// partitions has the replicas with remote storage as of the last poll. sortedPartitions has them by GroupID.
@@ -92,8 +96,11 @@ type partitionState struct {
 	policy       Policy
 	isLeader     bool
 	appliedBytes int64
-	failure      uploadFailure
-	audit        audit
+	// appendBytesPerSecond is an average that also a follower keeps, so that it holds from the start of a leadership.
+	appendBytesPerSecond float64
+	window               uploadWindow
+	failure              uploadFailure
+	audit                audit
 	// indexRetryAt follows a failed step of planIndexEdit.
 	indexRetryAt time.Time
 	// indexedOffset is the local start offset at which the segment list last needed no summary.
@@ -113,7 +120,7 @@ func NewService(config Config) *Service {
 		config:     config,
 		readPool:   newPool("remote-reads", maxRunningReadCount, RequestProgressTimeout),
 		auditPool:  newPool("remote-audits", maxRunningAuditCount, RequestProgressTimeout),
-		uploadPool: newPool("remote-uploads", maxRunningUploadCount, uploadProgressTimeout),
+		uploadPool: newPool("remote-uploads", maxRunningUploadCount+1, uploadProgressTimeout),
 		checkPool:  newPool("remote-checks", 1, RequestProgressTimeout),
 		indexPool:  newPool("remote-indexes", maxRunningIndexCount, RequestProgressTimeout),
 	}
@@ -121,6 +128,7 @@ func NewService(config Config) *Service {
 		Loop: config.Loop, LoadRange: s.loadRange, RequestBytes: config.Limits.ChunkBytes, CapacityBytes: config.Limits.CacheBytes,
 	})
 	s.uploader = uploader{loop: config.Loop, pool: s.uploadPool, chunkBytes: config.Limits.ChunkBytes, observeTransfer: config.Replicas.ObserveTransfer}
+	s.uploader.trigger = sched.NewTrigger(config.Loop, s.uploader.readChunks)
 	return s
 }
 
@@ -130,6 +138,7 @@ func (s *Service) Close() {
 		s.pollTimer.Stop()
 	}
 	s.cache.Close()
+	s.uploader.trigger.Stop()
 	for _, pool := range []*objectstore.Pool{s.readPool, s.auditPool, s.uploadPool, s.checkPool, s.indexPool} {
 		pool.Close()
 	}
@@ -145,7 +154,7 @@ func (s *Service) SetStore(clusterID identity.ClusterID, location objectstore.Lo
 		pool:  s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
 		operation: (*objectstore.Session).CheckStoreID, interval: StoreCheckInterval,
 	}
-	s.writeCheck = nil
+	s.writeCheck, s.idCheck = nil, &idCheck{store: s.check.store, pool: s.uploadPool, loop: s.config.Loop}
 	if s.pollTimer == nil {
 		s.pollTimer = sched.RepeatAligned(s.config.Loop, pollInterval, s.poll)
 	}
@@ -199,25 +208,21 @@ func (s *Service) poll() {
 	agreedTime := s.config.GetAgreedTime()
 	var activeSizes []int64
 	var usage Usage
-	var ledBytes, replicatedBytes int64
+	var uploadedBytesPerSecond, replicatedBytesPerSecond float64
 	s.scanPartitions(func(state *partitionState, appliedBytes int64) {
-		if replicatedBytes += appliedBytes - state.appliedBytes; state.isLeader {
-			ledBytes += appliedBytes - state.appliedBytes
+		state.appendBytesPerSecond += (float64(appliedBytes-state.appliedBytes)/pollInterval.Seconds() - state.appendBytesPerSecond) / appendRatePollCount
+		if replicatedBytesPerSecond += state.appendBytesPerSecond; state.isLeader || len(state.window.uploads) > 0 {
+			uploadedBytesPerSecond += state.appendBytesPerSecond
 		}
+		s.advanceUploads(state, agreedTime)
 		active, _ := state.machine.GetActiveSegment()
 		state.appliedBytes, activeSizes = appliedBytes, append(activeSizes, active.FileBytes)
 		usage.addPartition(state, agreedTime)
 		s.pollAudit(state, agreedTime)
 	}, func() {
 		s.isPolling, s.stats.Usage, s.rollBytes = false, usage, chooseRollBytes(activeSizes, &s.config.Limits)
-		updateAverageRate(&s.uploader.appendBytesPerSecond, ledBytes)
-		updateAverageRate(&s.replicatedBytesPerSecond, replicatedBytes)
+		s.uploader.appendBytesPerSecond, s.replicatedBytesPerSecond = uploadedBytesPerSecond, replicatedBytesPerSecond
 	})
-}
-
-// updateAverageRate adds the bytes of one poll.
-func updateAverageRate(bytesPerSecond *float64, sizeBytes int64) {
-	*bytesPerSecond += (float64(sizeBytes)/pollInterval.Seconds() - *bytesPerSecond) / appendRatePollCount
 }
 
 func (s *Service) pollAudit(state *partitionState, agreedTime time.Time) {
@@ -254,6 +259,11 @@ func (s *Service) scanPartitions(visit func(state *partitionState, appliedBytes 
 		partitions[status.GroupID], sorted = state, append(sorted, state)
 		visit(state, status.AppliedBytes)
 	}, func() {
+		for _, previous := range s.sortedPartitions {
+			if partitions[previous.groupID] != previous {
+				previous.window.cancelFrom(0)
+			}
+		}
 		s.partitions, s.sortedPartitions = partitions, sorted
 		done()
 	})

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash"
-	"io"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -13,10 +12,16 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
+	"github.com/churnlog/churnlog/internal/core/storage/segment"
 )
 
 const (
-	maxRunningUploadCount = 4
+	// The store's latency limits the rate of small uploads, and the bandwidth of a connection that of large ones. So a further
+	// upload starts while the running ones are below both their number and their size in Limits.ChunkBytes.
+	maxRunningUploadCount = 32
+	maxRunningChunkCount  = 512
+	// maxBufferedChunkCount is the size up to which a segment is read only once.
+	maxBufferedChunkCount = 2
 	// uploadProgressTimeout covers the time in which a store makes a whole segment durable.
 	uploadProgressTimeout = time.Minute
 	// The reserved rate is minUploadBytesPerSecond, plus appendRateFactor times the rate at which the node's leaders append.
@@ -36,46 +41,69 @@ type uploader struct {
 	observeTransfer func(exceedsReservation bool) bool
 
 	limiter              pacing.Limiter
+	trigger              *sched.Trigger // runs readChunks
 	appendBytesPerSecond float64
-	waiting              deque.Deque[*upload]
-	runningCount         int
+	// waiting have not started. hashing have, and wait for the limiter before their next chunk.
+	waiting, hashing deque.Deque[*upload]
+	runningCount     int
+	runningBytes     int64
 }
 
 // upload is the transfer of one segment file.
 type upload struct {
-	ctx   context.Context
-	store *objectstore.Store
+	ctx     context.Context
+	cancel  context.CancelFunc
+	segment segment.Segment
+	idCheck *idCheck // has the store
 	// key has its digest once done has received nil.
-	key       objectstore.SegmentKey
-	sizeBytes int64
-	// hasBacklog means that further segments of the partition are due.
-	hasBacklog bool
+	key objectstore.SegmentKey
+	// hasBacklog means that the uploads of the partition are behind.
+	hasBacklog            bool
+	isStarted, isVerified bool
 	// readFile fills buffer with verified bytes of the file. It blocks.
 	readFile func(position int64, buffer []byte) error
-	// done receives nil only after the object was read back intact from the cluster's store.
+	// done receives nil only after the object was read back intact from the cluster's store. It may be omitted after cancel.
 	done func(error)
+
+	file   *chunkReader
+	digest hash.Hash
 }
 
 func (u *uploader) enqueue(next *upload) {
 	u.waiting.PushBack(next)
-	u.startUploads()
+	u.trigger.Schedule()
 }
 
-func (u *uploader) startUploads() {
-	for u.runningCount < maxRunningUploadCount && u.waiting.Len() > 0 {
-		u.runningCount++
-		next := u.waiting.PopFront()
-		u.computeDigest(next, newFileHasher(next, u.chunkBytes))
+// readChunks runs the first pass of uploads, which computes their digests. It is the only pass under
+// limiter, because a request must not wait for the loop. It sets the average rate of the others.
+func (u *uploader) readChunks() {
+	for u.hashing.Len() > 0 || u.canStartUpload() {
+		if pause := u.limiter.GetPause(u.loop.Now()); pause > 0 {
+			u.trigger.ScheduleAfter(pause)
+			return
+		}
+		if u.hashing.Len() > 0 {
+			u.readChunk(u.hashing.PopFront())
+		} else if next := u.waiting.PopFront(); next.ctx.Err() == nil {
+			u.runningCount, u.runningBytes = u.runningCount+1, u.runningBytes+next.segment.FileBytes
+			next.isStarted, next.file, next.digest = true, newChunkReader(next, u.chunkBytes), sha256.New()
+			u.readChunk(next)
+		}
 	}
 }
 
+func (u *uploader) canStartUpload() bool {
+	return u.waiting.Len() > 0 && u.runningCount < maxRunningUploadCount && u.runningBytes < maxRunningChunkCount*u.chunkBytes
+}
+
 func (u *uploader) finishUpload(finished *upload, err error) {
-	u.runningCount--
-	u.startUploads()
+	u.runningCount, u.runningBytes = u.runningCount-1, u.runningBytes-finished.segment.FileBytes
+	finished.file = nil
+	u.trigger.Schedule()
 	finished.done(err)
 }
 
-// chooseSteadyRate spreads an upload for which no other waits, because a burst would delay appends. Otherwise it returns 0.
+// chooseSteadyRate spreads an upload that is not behind, because a burst would delay appends. Otherwise it returns 0.
 func (u *uploader) chooseSteadyRate(current *upload) (bytesPerSecond float64) {
 	if current.hasBacklog || u.waiting.Len() > 0 {
 		return 0
@@ -83,117 +111,61 @@ func (u *uploader) chooseSteadyRate(current *upload) (bytesPerSecond float64) {
 	return minUploadBytesPerSecond + steadyAppendRateFactor*u.appendBytesPerSecond
 }
 
-// computeDigest is the only pass under limiter, because a request must not wait for the loop. It sets the average rate of the others.
-func (u *uploader) computeDigest(current *upload, file *fileHasher) {
-	if pause := u.limiter.GetPause(u.loop.Now()); pause > 0 {
-		u.loop.PostAfter(pause, func() { u.computeDigest(current, file) })
-		return
-	}
-	var chunk []byte
-	readChunk := func(*objectstore.Session) (err error) {
-		chunk, err = file.readChunk()
+func (u *uploader) readChunk(current *upload) {
+	file, sizeBytes := current.file, current.file.countNextBytes()
+	u.limiter.ChargeStep(sizeBytes, minUploadBytesPerSecond+appendRateFactor*u.appendBytesPerSecond, u.observeTransfer, u.loop.Now())
+	hashChunk := func(*objectstore.Session) error {
+		chunk, err := file.readChunk()
+		current.digest.Write(chunk)
 		return err
 	}
-	u.pool.Run(current.ctx, current.store, readChunk, func(err error) {
-		if err != nil {
-			u.finishUpload(current, err)
+	u.runStep(current.ctx, current, hashChunk, func() {
+		if file.isAtEnd() {
+			u.putObject(current)
 			return
 		}
-		u.limiter.ChargeStep(int64(len(chunk)), minUploadBytesPerSecond+appendRateFactor*u.appendBytesPerSecond, u.observeTransfer, u.loop.Now())
-		if !file.isAtEnd() {
-			var pause time.Duration
-			if bytesPerSecond := u.chooseSteadyRate(current); bytesPerSecond > 0 {
-				pause = time.Duration(float64(len(chunk)) / bytesPerSecond * float64(time.Second))
-			}
-			u.loop.PostAfter(pause, func() { u.computeDigest(current, file) })
-			return
+		var pause time.Duration
+		if bytesPerSecond := u.chooseSteadyRate(current); bytesPerSecond > 0 {
+			pause = time.Duration(float64(sizeBytes) / bytesPerSecond * float64(time.Second))
 		}
-		current.key.Digest = file.getDigest()
-		file.rewind()
-		u.putObject(current, file)
+		u.loop.PostAfter(pause, func() {
+			u.hashing.PushBack(current)
+			u.readChunks()
+		})
 	})
 }
 
-func (u *uploader) putObject(current *upload, file *fileHasher) {
-	put := func(session *objectstore.Session) error {
-		return session.PutStream(current.key.String(), &objectBody{file: file, expectedDigest: current.key.Digest}, current.sizeBytes)
-	}
-	verify := func(session *objectstore.Session) error { return verifyUpload(session, current.key, current.sizeBytes) }
-	u.pool.Run(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current.store, put, func(err error) {
+// runStep calls next if operation succeeds, and otherwise ends the upload.
+func (u *uploader) runStep(ctx context.Context, current *upload, operation func(*objectstore.Session) error, next func()) {
+	u.pool.Run(ctx, current.idCheck.store, operation, func(err error) {
 		if err != nil {
 			u.finishUpload(current, err)
-			return
+		} else {
+			next()
 		}
-		u.pool.Run(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current.store, verify, func(err error) { u.finishUpload(current, err) })
 	})
 }
 
-// verifyUpload returns nil only if the cluster's store has the intact object. It checks store-id between the write and
-// the read, because both could otherwise reach a wrong location, such as a volume that is then mounted again.
-func verifyUpload(session *objectstore.Session, key objectstore.SegmentKey, sizeBytes int64) error {
-	if err := session.CheckStoreID(); err != nil {
-		return err
-	}
-	if err := session.VerifySegment(key, sizeBytes); err != nil {
-		return fmt.Errorf("read the upload back: %w", err)
-	}
-	return nil
-}
-
-// fileHasher reads a file in order, and hashes what it has read.
-type fileHasher struct {
-	readFile            func(position int64, buffer []byte) error
-	position, sizeBytes int64
-	buffer              []byte
-	hash                hash.Hash
-}
-
-func newFileHasher(source *upload, chunkBytes int64) *fileHasher {
-	return &fileHasher{readFile: source.readFile, sizeBytes: source.sizeBytes, buffer: make([]byte, min(chunkBytes, source.sizeBytes)), hash: sha256.New()}
-}
-
-// readChunk returns bytes that are valid until its next call.
-func (f *fileHasher) readChunk() ([]byte, error) {
-	chunk := f.buffer[:min(int64(len(f.buffer)), f.sizeBytes-f.position)]
-	if err := f.readFile(f.position, chunk); err != nil {
-		return nil, err
-	}
-	f.position += int64(len(chunk))
-	f.hash.Write(chunk)
-	return chunk, nil
-}
-
-func (f *fileHasher) isAtEnd() bool { return f.position == f.sizeBytes }
-
-func (f *fileHasher) getDigest() objectstore.Digest { return objectstore.Digest(f.hash.Sum(nil)) }
-
-func (f *fileHasher) rewind() {
-	f.position = 0
-	f.hash.Reset()
-}
-
-// objectBody fails before its last chunk if the file has changed since its digest was
-// computed. An intact object with the same key is thus never replaced by other bytes.
-type objectBody struct {
-	file           *fileHasher
-	expectedDigest objectstore.Digest
-	unread         []byte
-	err            error
-}
-
-func (b *objectBody) Read(destination []byte) (int, error) {
-	if len(b.unread) == 0 && b.err == nil {
-		b.unread, b.err = b.file.readChunk()
-		if b.err == nil && b.file.isAtEnd() {
-			if b.err = io.EOF; b.file.getDigest() != b.expectedDigest {
-				b.unread, b.err = nil, fmt.Errorf("the file changed during its upload: expected digest %x, actual %x", b.expectedDigest, b.file.getDigest())
-			}
+// putObject checks store-id between the write and the read-back, because both could otherwise
+// reach a wrong location, such as a volume that is then mounted again.
+func (u *uploader) putObject(current *upload) {
+	current.key.Digest = objectstore.Digest(current.digest.Sum(nil))
+	key, body, sizeBytes := current.key.String(), current.file.newBody(), current.segment.FileBytes
+	checksum := body.expectedChecksum
+	put := func(session *objectstore.Session) error { return session.PutStream(key, body, sizeBytes) }
+	verify := func(session *objectstore.Session) error {
+		if err := session.VerifyChecksum(key, sizeBytes, checksum); err != nil {
+			return fmt.Errorf("read the upload back: %w", err)
 		}
+		return nil
 	}
-	if len(b.unread) == 0 {
-		return 0, b.err
-	}
-	copiedBytes := copy(destination, b.unread)
-	b.unread = b.unread[copiedBytes:]
-	return copiedBytes, nil
+	u.runStep(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current, put, func() {
+		current.idCheck.checkStoreID(func(err error) {
+			if err != nil {
+				u.finishUpload(current, err)
+				return
+			}
+			u.runStep(objectstore.WithRate(current.ctx, u.chooseSteadyRate(current)), current, verify, func() { u.finishUpload(current, nil) })
+		})
+	})
 }

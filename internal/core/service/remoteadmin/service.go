@@ -92,6 +92,7 @@ func NewService(config Config) *Service {
 		respond(struct{}{}, nil)
 	})
 	probeMethod.Handle(config.Transport, s.handleProbe)
+	commitMethod.Handle(config.Router, s.handleCommit)
 	digestsMethod.Handle(config.Router, s.handleDigestCheck)
 	return s
 }

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -20,8 +24,11 @@ var (
 	ErrDamaged = errcode.NewRetryable("object_damaged", "the object is damaged")
 )
 
-// maxStoreIDBytes bounds the read of a store-id.
-const maxStoreIDBytes = 64
+const (
+	// maxStoreIDBytes bounds the read of a store-id.
+	maxStoreIDBytes      = 64
+	maxVerifyBufferBytes = 256 << 10
+)
 
 // Store is an immutable handle of one Location.
 type Store struct {
@@ -100,10 +107,18 @@ func (s *Session) ReadRange(key string, position int64, destinations [][]byte) e
 
 // VerifySegment reads a whole object. The error wraps ErrDamaged unless it has sizeBytes and the digest in its key.
 func (s *Session) VerifySegment(key SegmentKey, sizeBytes int64) error {
-	return s.readBody(key.String(), 0, sizeBytes+1, func(body io.Reader) error {
-		hash := sha256.New()
-		actualBytes, err := io.Copy(hash, body)
-		if actual := Digest(hash.Sum(nil)); err == nil && (actualBytes != sizeBytes || actual != key.Digest) {
+	return s.verifyObject(key.String(), sizeBytes, sha256.New(), key.Digest[:])
+}
+
+// VerifyChecksum is VerifySegment for the writer of an object, which knows its cheaper XXH64.
+func (s *Session) VerifyChecksum(key string, sizeBytes int64, checksum uint64) error {
+	return s.verifyObject(key, sizeBytes, xxhash.New(), binary.BigEndian.AppendUint64(nil, checksum))
+}
+
+func (s *Session) verifyObject(key string, sizeBytes int64, hasher hash.Hash, expected []byte) error {
+	return s.readBody(key, 0, sizeBytes+1, func(body io.Reader) error {
+		actualBytes, err := io.CopyBuffer(hasher, body, make([]byte, min(sizeBytes+1, maxVerifyBufferBytes)))
+		if actual := hasher.Sum(nil)[:len(expected)]; err == nil && (actualBytes != sizeBytes || !bytes.Equal(actual, expected)) {
 			return fmt.Errorf("%w: %q: expected %d bytes, actual %d with digest %x", ErrDamaged, key, sizeBytes, actualBytes, actual)
 		}
 		return err
