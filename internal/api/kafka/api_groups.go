@@ -17,7 +17,7 @@ func listGroupAPIs() []*api {
 		newAPI(kmsg.Heartbeat, 0, 4, access.ReadGroup, serveGroupAPI((*groupCall).extendSession)),
 		newAPI(kmsg.LeaveGroup, 0, 5, access.ReadGroup, serveGroupAPI((*groupCall).leaveGroup)),
 		newAPI(kmsg.SyncGroup, 0, 5, access.ReadGroup, prepareSyncGroup),
-		newAPI(kmsg.DescribeGroups, 0, 5, access.DescribeGroup, serveGroupAPI((*groupCall).describeGroups)),
+		newAPI(kmsg.DescribeGroups, 0, 6, access.DescribeGroup, serveGroupAPI((*groupCall).describeGroups)),
 		newAPI(kmsg.ListGroups, 0, 5, access.DescribeGroup, serveGroupAPI((*groupCall).listGroups)),
 		newAPI(kmsg.DeleteGroups, 0, 2, access.DeleteGroup, serveGroupAPI((*groupCall).deleteGroups)),
 		newAPI(kmsg.OffsetDelete, 0, 0, access.DeleteGroup, serveGroupAPI((*groupCall).deleteOffsets)),

@@ -13,7 +13,7 @@ func listRecordAPIs() []*api {
 		newAPI(kmsg.Produce, 0, 12, access.WriteTopic, prepareProduce),
 		newAPI(kmsg.Fetch, 4, 16, access.ReadTopic, serveOnLoop((*connection).serveFetch)),
 		newAPI(kmsg.ListOffsets, 1, 10, access.DescribeTopic, serveOnLoop((*connection).serveListOffsets)),
-		newAPI(kmsg.Metadata, 0, 12, access.DescribeTopic, serveOffloaded((*connection).serveMetadata)),
+		newAPI(kmsg.Metadata, 0, 13, access.DescribeTopic, serveOffloaded((*connection).serveMetadata)),
 		newAPI(kmsg.InitProducerID, 0, 5, access.IdempotentWriteCluster, prepareInitProducerID),
 		newAPI(kmsg.OffsetForLeaderEpoch, 2, 4, access.DescribeTopic, serveOnLoop((*connection).serveOffsetForLeaderEpoch)),
 	}

@@ -49,12 +49,16 @@ func (s *Server) addPartitions(
 	topic, refused := topics.findTopic(requested.Topic)
 	switch count := int(requested.Count); {
 	case refused.code != 0:
-	case len(requested.Assignment) > 0:
-		refused = replicaAssignmentRefusal
 	case count == len(topic.Groups): // as in Kafka, although the controller accepts it as a retry
 		refused = newRefusal(kerr.InvalidPartitions, "the topic already has %d partitions", count)
 	default:
-		refused = s.alterTopic(ctx, topics.view, &metadata.AlterTopic{ID: topic.ID, PartitionCount: &count}, validateOnly)
+		alteration, parser := &metadata.AlterTopic{ID: topic.ID, PartitionCount: &count}, newAssignmentParser(topics.view)
+		for index, assigned := range requested.Assignment {
+			parser.addPartition(int32(len(topic.Groups)+index), assigned.Replicas)
+		}
+		if refused = parser.completeAlteration(alteration); refused.code == 0 {
+			refused = s.alterTopic(ctx, topics.view, alteration, validateOnly)
+		}
 	}
 	return topic.ID, refused
 }

@@ -44,7 +44,14 @@ func (c *connection) serveCreateTopics(current *call, request *kmsg.CreateTopics
 func (s *Server) createTopic(
 	ctx context.Context, topic *kmsg.CreateTopicsRequestTopic, validateOnly bool, result *kmsg.CreateTopicsResponseTopic,
 ) refusal {
-	creation, refused := parseCreation(s.config.Cluster.GetView(), topic)
+	view := s.config.Cluster.GetView()
+	if len(topic.ReplicaAssignment) > 0 { // it may name a new broker
+		topics := s.syncTopics(ctx)
+		if view = topics.view; topics.syncRefusal.code != 0 {
+			return topics.syncRefusal
+		}
+	}
+	creation, refused := parseCreation(view, topic)
 	if refused.code != 0 {
 		return refused
 	}
@@ -74,10 +81,12 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 	if err := metadata.ValidateTopicName(topic.Topic); err != nil {
 		return nil, translateControllerError(err)
 	}
-	if len(topic.ReplicaAssignment) > 0 {
-		return nil, replicaAssignmentRefusal
-	}
 	var overrides metadata.AlterTopic
+	if len(topic.ReplicaAssignment) > 0 {
+		if refused := parseInitialAssignments(view, topic, &overrides); refused.code != 0 {
+			return nil, refused
+		}
+	}
 	if topic.NumPartitions != noValue {
 		overrides.PartitionCount = new(int(topic.NumPartitions))
 	}
@@ -96,6 +105,18 @@ func parseCreation(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic) (*
 		return nil, newRefusal(kerr.InvalidConfig, "%v", err)
 	}
 	return controller.NewCreateTopic(identity.NewToken(newRandom()), topic.Topic, &overrides), refusal{}
+}
+
+func parseInitialAssignments(view *metadata.View, topic *kmsg.CreateTopicsRequestTopic, overrides *metadata.AlterTopic) refusal {
+	if topic.NumPartitions != noValue || topic.ReplicationFactor != noValue {
+		return newRefusal(kerr.InvalidRequest, "the partition count and the replication factor must be -1 with a manual assignment")
+	}
+	parser := newAssignmentParser(view)
+	for _, assigned := range topic.ReplicaAssignment {
+		parser.addPartition(assigned.Partition, assigned.Replicas)
+	}
+	overrides.PartitionCount, overrides.ReplicaCount = new(len(topic.ReplicaAssignment)), new(len(topic.ReplicaAssignment[0].Replicas))
+	return parser.completeAlteration(overrides)
 }
 
 func (s *Server) waitForCreation(ctx context.Context, id identity.Token) refusal {

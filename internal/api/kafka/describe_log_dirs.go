@@ -11,32 +11,26 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/access"
 )
 
-func (c *connection) serveDescribeLogDirs(current *call, request *kmsg.DescribeLogDirsRequest) error {
-	if denied := current.authorize(""); denied.code != 0 {
-		return c.output.WriteResponse(current.header, &kmsg.DescribeLogDirsResponse{Version: request.Version, ErrorCode: denied.code})
+func (a *adminCall) describeLogDirs(request *kmsg.DescribeLogDirsRequest) kmsg.Response {
+	if denied := a.call.authorize(""); denied.code != 0 {
+		return &kmsg.DescribeLogDirsResponse{ErrorCode: denied.code}
 	}
-	config := &c.server.config
+	config := &a.server.config
 	view := config.Cluster.GetView()
-	memory, err := c.reserveResponseElements(view.CountReplicas(config.Cluster.GetNodeID()))
-	if err != nil {
-		return err
+	if !a.reserveElements(view.CountReplicas(config.Cluster.GetNodeID())) {
+		return nil
 	}
-	defer memory.Release()
-	statuses, err := c.server.core.listStatuses(c.closeContext)
-	if err != nil {
-		return err
+	var statuses []replica.Status
+	if statuses, a.err = a.server.core.listStatuses(a.call.client.closeContext); a.err != nil {
+		return nil
 	}
 	topics := slices.DeleteFunc(describeReplicaSizes(view, statuses, request.Topics), func(topic kmsg.DescribeLogDirsResponseDirTopic) bool {
-		return !current.mayList(access.DescribeTopic, topic.Topic)
+		return !a.call.mayList(access.DescribeTopic, topic.Topic)
 	})
 	usage := config.GetDiskUsage()
-	return c.output.WriteResponse(current.header, &kmsg.DescribeLogDirsResponse{
-		Version: request.Version,
-		Dirs: []kmsg.DescribeLogDirsResponseDir{{
-			Dir: config.DataDirectory, TotalBytes: usage.TotalBytes, UsableBytes: usage.AvailableBytes,
-			Topics: topics,
-		}},
-	})
+	return &kmsg.DescribeLogDirsResponse{Dirs: []kmsg.DescribeLogDirsResponseDir{{
+		Dir: config.DataDirectory, TotalBytes: usage.TotalBytes, UsableBytes: usage.AvailableBytes, Topics: topics,
+	}}}
 }
 
 // describeReplicaSizes groups the requested replicas by topic. A nil request selects all.

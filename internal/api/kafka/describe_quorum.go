@@ -17,19 +17,17 @@ const (
 	clusterVersionFeature = "churnlog.cluster.version"
 )
 
-// serveDescribeQuorum describes the controller group. Only its leader knows the progress of its members, so their offsets are -1.
-func (c *connection) serveDescribeQuorum(current *call, request *kmsg.DescribeQuorumRequest) error {
-	ctx, cancel := c.newAdminContext(0)
-	defer cancel()
+// describeQuorum describes the controller group. Only its leader knows the progress of its members, so their offsets are -1.
+func (a *adminCall) describeQuorum(request *kmsg.DescribeQuorumRequest) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.DescribeQuorumResponse)
-	topics, refused := c.syncAuthorized(ctx, current)
+	topics, refused := a.syncAuthorized(0)
 	if refused.code == 0 && (len(request.Topics) != 1 || request.Topics[0].Topic != quorumTopicName || len(request.Topics[0].Partitions) != 1) {
 		refused = newRefusal(kerr.UnknownTopicOrPartition, "expected partition 0 of %s", quorumTopicName)
 	}
 	if response.ErrorCode, response.ErrorMessage = refused.code, refused.message; refused.code != 0 {
-		return c.answerUnlessExiting(current, response, refused)
+		return response
 	}
-	view, leader := topics.view, c.server.config.Cluster.GetLeader(identity.ControllerGroupID)
+	view, leader := topics.view, a.server.config.Cluster.GetLeader(identity.ControllerGroupID)
 	group, _ := view.GetGroup(identity.ControllerGroupID)
 	described := kmsg.DescribeQuorumResponseTopicPartition{LeaderID: noValue, LeaderEpoch: getLeaderEpoch(leader), HighWatermark: noValue}
 	for node := range view.Nodes() {
@@ -46,7 +44,7 @@ func (c *connection) serveDescribeQuorum(current *call, request *kmsg.DescribeQu
 		}
 	}
 	response.Topics = []kmsg.DescribeQuorumResponseTopic{{Topic: quorumTopicName, Partitions: []kmsg.DescribeQuorumResponseTopicPartition{described}}}
-	return c.output.WriteResponse(current.header, response)
+	return response
 }
 
 // announceClusterVersion takes a nil view before the node has joined.

@@ -26,10 +26,7 @@ func newRefusal(kind *kerr.Error, format string, arguments ...any) refusal {
 	return refusal{code: kind.Code, message: new(fmt.Sprintf(format, arguments...))}
 }
 
-var (
-	duplicateResourceRefusal = newRefusal(kerr.InvalidRequest, "the request names the topic or broker more than once")
-	replicaAssignmentRefusal = newRefusal(kerr.InvalidReplicaAssignment, "churnlog assigns replicas itself, by the topic's replication factor")
-)
+var duplicateResourceRefusal = newRefusal(kerr.InvalidRequest, "the request names the topic or broker more than once")
 
 type errorMapping struct {
 	sentinel error
@@ -62,6 +59,7 @@ var (
 		{metadata.ErrInvalidPartitionCount, kerr.InvalidPartitions},
 		{metadata.ErrInvalidReplicaCount, kerr.InvalidReplicationFactor},
 		{metadata.ErrInvalidTopicSettings, kerr.InvalidConfig},
+		{metadata.ErrInvalidAssignment, kerr.InvalidReplicaAssignment},
 		{acl.ErrInvalidRule, kerr.InvalidRequest},
 		{metadata.ErrUserNotFound, kerr.InvalidRequest},
 		{metadata.ErrTooManyACLs, kerr.PolicyViolation},

@@ -111,6 +111,9 @@ func (s *clusterState) createTopic(request controller.CreateTopic) error {
 		return err
 	}
 	creation := metadata.CreateTopic{ID: request.ID, Name: request.Name, Settings: settings}
+	if request.Overrides != nil {
+		creation.Assignments = request.Overrides.Assignments
+	}
 	for range request.PartitionCount {
 		creation.Placements = append(creation.Placements, []identity.NodeID{1, 2, 3}[:settings.ReplicaCount])
 	}

@@ -15,6 +15,9 @@ import (
 // deadGroupState is how DescribeGroups reports a group that does not exist.
 const deadGroupState = "Dead"
 
+// minGroupNotFoundVersion is the first version of DescribeGroups that also has an error for it.
+const minGroupNotFoundVersion = 6
+
 const maxOffsetDeletionAttempts = 8
 
 var errGenerationChanged = errors.New("the group started a generation after its subscriptions were read")
@@ -27,7 +30,9 @@ func (g *groupCall) describeGroups(request *kmsg.DescribeGroupsRequest) kmsg.Res
 		described := kmsg.DescribeGroupsResponseGroup{Group: name, AuthorizedOperations: math.MinInt32}
 		switch result, err := g.executeRequest(coordinator.Request{Group: name, Describe: &coordinator.Describe{}}); {
 		case errors.Is(err, coordinator.ErrGroupNotFound):
-			described.State = deadGroupState
+			if described.State = deadGroupState; request.Version >= minGroupNotFoundVersion {
+				described.ErrorCode, described.ErrorMessage = kerr.GroupIDNotFound.Code, new("the group does not exist")
+			}
 		case err != nil:
 			described.ErrorCode = g.reportError(err)
 		default:

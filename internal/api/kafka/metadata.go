@@ -325,6 +325,9 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 			described.OfflineReplicas = append(described.OfflineReplicas, broker.id)
 		}
 	}
+	if group.AssignedNodes != nil {
+		sortByAssignment(b.view, group, described.Replicas)
+	}
 	return described
 }
 

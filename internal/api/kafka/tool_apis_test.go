@@ -18,7 +18,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
-	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
@@ -68,32 +67,6 @@ func TestOffsetFetchAnswersEachOfSeveralGroups(t *testing.T) {
 		require.EqualValues(t, len("named"), groups[2].Topics[0].Partitions[0].Offset)
 		require.Empty(t, groups[3].Topics)
 	}
-}
-
-func TestReassignmentsAreListedAndNotChanged(t *testing.T) {
-	h := newHarness(t, Config{})
-	topic, client := h.createTopic("events", 2), h.connect()
-	group, _ := h.cluster.GetView().GetGroup(topic.Groups[1])
-	h.cluster.updateState(func(s *clusterState) {
-		s.addresses = append(s.addresses, "added:9092")
-		s.mustCommit(metadata.Operation{Join: &metadata.Join{Token: identity.Token{99}, Name: "added"}})
-		s.mustCommit(metadata.Operation{OpenMove: &metadata.OpenMove{GroupID: group.ID, Add: testNodeCount + 1, Remove: group.Voters[0].NodeID, Reason: metadata.ReasonRebalance}})
-	})
-	view := h.cluster.GetView()
-	listed := client.callAPI(&kmsg.ListPartitionReassignmentsRequest{}).(*kmsg.ListPartitionReassignmentsResponse).Topics
-	require.Len(t, listed[0].Partitions, 1)
-	require.EqualValues(t, 1, listed[0].Partitions[0].Partition)
-	require.Equal(t, listMemberBrokers(view, group.Voters[0]), listed[0].Partitions[0].RemovingReplicas)
-	require.Len(t, listed[0].Partitions[0].Replicas, len(group.Voters)+1)
-
-	current := client.getMetadata(12, "events").Topics[0].Partitions[0].Replicas
-	results := client.callAPI(&kmsg.AlterPartitionAssignmentsRequest{Topics: []kmsg.AlterPartitionAssignmentsRequestTopic{{
-		Topic: "events", Partitions: []kmsg.AlterPartitionAssignmentsRequestTopicPartition{{Replicas: current}, {Replicas: []int32{9}}, {}, {Partition: 1}, {Partition: 2}},
-	}}}).(*kmsg.AlterPartitionAssignmentsResponse).Topics[0].Partitions
-	for index, expected := range []error{nil, kerr.InvalidReplicaAssignment, kerr.NoReassignmentInProgress, kerr.InvalidReplicaAssignment, kerr.UnknownTopicOrPartition} {
-		requireCode(t, expected, results[index].ErrorCode, index)
-	}
-	require.Same(t, view, h.cluster.GetView())
 }
 
 func TestElectionReportsWhetherThePreferredLeaderLeads(t *testing.T) {

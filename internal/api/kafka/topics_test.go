@@ -80,7 +80,7 @@ func TestCreateTopicsExplainsRefusals(t *testing.T) {
 		{newCreation("new", 1<<30, 1), kerr.InvalidPartitions, "partition"},
 		{newCreation("new", 1, 0), kerr.InvalidReplicationFactor, "replication factor is 0"},
 		{newCreation("new", 1, 99), kerr.InvalidReplicationFactor, "99"},
-		{assigned, kerr.InvalidReplicaAssignment, "replication factor"},
+		{assigned, kerr.InvalidReplicaAssignment, "needs cluster version 4"},
 		{newCreation("new", 1, 1, "cleanup.policy", "delete,compact"), kerr.InvalidConfig, "a compacted topic needs cluster version"},
 		{newCreation("new", 1, 1, "segment.jitter.ms", "-1"), kerr.InvalidConfig, "segment.jitter.ms"},
 		{newCreation("new", 1, 1, "segment.ms", "1", "retention.ms", "4000"), kerr.InvalidConfig, "segment.ms of 1"},

@@ -71,6 +71,9 @@ func (s *simulation) auditMetadata() {
 	}
 	for group := range s.view.Groups() {
 		maxBytes += viewGroupBytes + viewVoterBytes*len(group.Voters)
+		if group.AssignedNodes != nil {
+			maxBytes += viewAssignmentBytes + viewAssignedNodeBytes*len(group.AssignedNodes)
+		}
 	}
 	if actualBytes := len(s.view.Encode()); actualBytes > maxBytes {
 		reportViolation(checkMetadata, "view %d: expected at most %d bytes, actual %d", s.view.Version, maxBytes, actualBytes)

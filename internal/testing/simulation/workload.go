@@ -21,6 +21,7 @@ var workloadFactories = []func(*simulation) workload{
 	newRemoteWorkload,
 	newCompactionWorkload,
 	newACLWorkload,
+	newAssignmentWorkload,
 }
 
 // workload is the clients and the checks of one feature. It reports a failed check with reportViolation.

@@ -103,7 +103,8 @@ func scanListReassignments(s *layoutScanner) {
 }
 
 func scanAlterReassignments(s *layoutScanner) {
-	s.skipInt32() // timeout
+	s.skipInt32()                   // timeout
+	s.skipFromVersion(1, int8Bytes) // allow replication factor change
 	s.skipStructs(func() {
 		s.skipString() // topic
 		s.skipStructs(func() {

@@ -190,7 +190,8 @@ func (r *Request) getReversalVersion(view *metadata.View) uint64 {
 		changeVersion = view.TopicDeletionVersion
 	case r.AlterTopic != nil:
 		topic, _ := view.GetTopicByID(r.AlterTopic.ID)
-		changeVersion, isInEffect = topic.Version, r.AlterTopic.MergeSettings(topic.Settings) == topic.Settings
+		changeVersion = topic.Version
+		isInEffect = r.AlterTopic.MergeSettings(topic.Settings) == topic.Settings && view.HasAssignments(topic, r.AlterTopic.Assignments)
 	case r.DrainNode != nil:
 		node, _ := view.GetNode(r.DrainNode.NodeID)
 		changeVersion, isInEffect = node.Version, node.State != metadata.NodeActive
@@ -211,6 +212,7 @@ func (r *Request) getReversalVersion(view *metadata.View) uint64 {
 	case r.SetPreferredLeader != nil:
 		group, _ := view.GetGroup(r.SetPreferredLeader.GroupID)
 		changeVersion, isInEffect = group.Version, !hasEffect(view, metadata.Operation{SetPreferredLeader: r.SetPreferredLeader})
+		isInEffect = isInEffect && (r.SetPreferredLeader.IsPinned || group.AssignedNodes == nil)
 	case r.ChangeSettings != nil:
 		changeVersion, isInEffect = view.Settings.Version, !hasEffect(view, metadata.Operation{ChangeSettings: r.ChangeSettings})
 	}

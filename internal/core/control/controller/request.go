@@ -5,6 +5,7 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
 )
@@ -149,6 +150,9 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 		confirmAndProceed(func() { c.startMaintenance(*request.StartMaintenance, propose, done) })
 	case request.EndMaintenance != nil:
 		c.endMaintenance(request.EndMaintenance.NodeID, propose, done)
+	case request.SetPreferredLeader != nil && !request.SetPreferredLeader.IsPinned && c.view.Supports(version.Assignments):
+		propose(c.view.NewCommand(metadata.Operation{SetPreferredLeader: request.SetPreferredLeader},
+			metadata.Operation{EndAssignment: &metadata.EndAssignment{GroupID: request.SetPreferredLeader.GroupID}}), done)
 	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
 		proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader})
 	case request.CreateUser != nil || request.DeleteUser != nil:

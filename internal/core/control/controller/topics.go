@@ -48,8 +48,16 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 		done(err)
 		return
 	}
-	place := placement.PlaceGroups
-	if !request.ValidateOnly {
+	var assignments []metadata.Assignment
+	if request.Overrides != nil {
+		assignments = request.Overrides.Assignments
+	}
+	if err := view.ValidateAssignments(metadata.Topic{}, assignments, partitionCount, settings.ReplicaCount); err != nil {
+		done(err)
+		return
+	}
+	place := selectPlaceFunc(assignments, 0)
+	if !request.ValidateOnly && len(assignments) == 0 {
 		place = c.getPlacer().PlaceGroups
 	}
 	c.placeGroups(place, request.ID, partitionCount, settings.ReplicaCount, func(placements [][]identity.NodeID, err error) {
@@ -59,6 +67,7 @@ func (c *Controller) createTopic(request *CreateTopic, propose proposer, done fu
 		}
 		creation := &metadata.CreateTopic{
 			ID: request.ID, Name: request.Name, Settings: settings, Placements: placements, HasDefaultReplicaCount: chosen.ReplicaCount == 0,
+			Assignments: assignments,
 		}
 		propose(view.NewCommand(metadata.Operation{CreateTopic: creation}), done)
 	})
@@ -79,7 +88,8 @@ func (c *Controller) alterTopic(alteration AlterTopic, propose proposer, done fu
 		proposeAlteration(nil, err)
 		return
 	}
-	c.placeGroups(placement.PlaceGroups, alteration.ID, addedCount, settings.ReplicaCount, proposeAlteration)
+	topic, _ := view.GetTopicByID(alteration.ID)
+	c.placeGroups(selectPlaceFunc(alteration.Assignments, len(topic.Groups)), alteration.ID, addedCount, settings.ReplicaCount, proposeAlteration)
 }
 
 func (c *Controller) getPlacer() *placement.Placer {
@@ -91,6 +101,22 @@ func (c *Controller) getPlacer() *placement.Placer {
 }
 
 type placeFunc func(input placement.Input, topicID identity.Token, groupCount, replicaCount int) ([][]identity.NodeID, error)
+
+// selectPlaceFunc follows the valid assignments of the partitions from firstNewPartition, if they have any.
+func selectPlaceFunc(assignments []metadata.Assignment, firstNewPartition int) placeFunc {
+	var placements [][]identity.NodeID
+	for _, assignment := range assignments {
+		if int(assignment.Partition) >= firstNewPartition {
+			placements = append(placements, assignment.Nodes)
+		}
+	}
+	if placements == nil {
+		return placement.PlaceGroups
+	}
+	return func(input placement.Input, _ identity.Token, _, _ int) ([][]identity.NodeID, error) {
+		return placements, placement.CheckNewGroups(input, placements)
+	}
+}
 
 // placeGroups chooses the nodes of new groups off the loop, and calls done on the loop.
 func (c *Controller) placeGroups(place placeFunc, topicID identity.Token, groupCount, replicaCount int, done func([][]identity.NodeID, error)) {

@@ -56,6 +56,7 @@ type Operation struct {
 	CommitLineage      *CommitLineage      `cbor:"44,keyasint,omitempty"`
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 	ResizeTopic        *ResizeTopic        `cbor:"100,keyasint,omitempty"`
+	EndAssignment      *EndAssignment      `cbor:"101,keyasint,omitempty"`
 	SetRemoteStore     *SetRemoteStore     `cbor:"60,keyasint,omitempty"`
 	ChangeACLs         *ChangeACLs         `cbor:"90,keyasint,omitempty"`
 	AdvanceOwnerToken  *AdvanceOwnerToken  `cbor:"61,keyasint,omitempty"`
@@ -91,6 +92,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.ReportGroup.apply(t)
 	case o.SetPreferredLeader != nil:
 		return o.SetPreferredLeader.apply(t)
+	case o.EndAssignment != nil:
+		return o.EndAssignment.apply(t)
 	case o.SetMaintenance != nil:
 		return o.SetMaintenance.apply(t)
 	case o.ChangeSettings != nil:

@@ -78,8 +78,8 @@ func DecodeDelta(encoded []byte) (*Delta, error) {
 	return &delta, nil
 }
 
-// The size of an encoded Group is groupHeaderBytes, plus memberBytes per voter. The Origin
-// and the UncommittedTails follow unless both are zero.
+// The size of an encoded Group is groupHeaderBytes, plus memberBytes per voter. Any AssignedNodes
+// follow, and then the Origin and the UncommittedTails unless both are zero.
 const (
 	groupHeaderBytes = 90
 	memberBytes      = 16
@@ -87,6 +87,9 @@ const (
 
 // refillFlag is the bit of the encoded MoveReason that holds Group.IsRefill.
 const refillFlag = 0x80
+
+// assignmentFlag is the bit of the encoded voter count that announces Group.AssignedNodes.
+const assignmentFlag = 0x80
 
 // MarshalBinary encodes g with fixed-width, little-endian integers. A group consists
 // mostly of IDs, so with variable-length integers a view would grow with its counters.
@@ -104,7 +107,14 @@ func (g Group) MarshalBinary() ([]byte, error) {
 	}
 	encoded = codec.AppendBool(appendUint64(encoded, g.PreferredLeader), g.IsLeaderPinned)
 	encoded = append(appendUint64(encoded, g.Version), byte(len(g.Voters)))
-	if encoded = appendMembers(encoded, g.Voters...); g.Origin.Generation == 0 && len(g.UncommittedTails) == 0 {
+	if encoded = appendMembers(encoded, g.Voters...); g.AssignedNodes != nil {
+		encoded[groupHeaderBytes-1] |= assignmentFlag
+		encoded = append(encoded, byte(len(g.AssignedNodes)))
+		for _, nodeID := range g.AssignedNodes {
+			encoded = appendUint64(encoded, nodeID)
+		}
+	}
+	if g.Origin.Generation == 0 && len(g.UncommittedTails) == 0 {
 		return encoded, nil
 	}
 	encoded, err := binary.Append(encoded, binary.LittleEndian, g.Origin)
@@ -125,9 +135,15 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 	g.MoveReason, g.IsRefill = MoveReason(reason&^refillFlag), reason&refillFlag != 0
 	g.PreferredLeader = identity.NodeID(reader.ReadUint64())
 	g.IsLeaderPinned, g.Version = reader.ReadBool(), reader.ReadUint64()
-	g.Voters = make([]identity.Member, reader.ReadUint8())
+	voterCount := reader.ReadUint8()
+	g.Voters = make([]identity.Member, voterCount&^assignmentFlag)
 	for index := range g.Voters {
 		g.Voters[index] = readMember(&reader)
+	}
+	if voterCount&assignmentFlag != 0 {
+		for range reader.ReadUint8() {
+			g.AssignedNodes = append(g.AssignedNodes, identity.NodeID(reader.ReadUint64()))
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return fmt.Errorf("decode group %d: %w", g.ID, err)

@@ -36,7 +36,9 @@ func (o *ReplaceGroup) apply(t *transaction) error {
 	}
 	topic.Groups[group.Partition] = t.createGroup(group.Kind, topic.ID, group.Partition, o.Nodes)
 	t.writeTopic(topic)
-	t.deleteGroup(group)
+	if t.deleteGroup(group); group.AssignedNodes != nil {
+		t.writeAssignments(topic.ID, []Assignment{{Partition: group.Partition, Nodes: group.AssignedNodes}})
+	}
 	return nil
 }
 
@@ -104,6 +106,9 @@ func (o *OpenMove) apply(t *transaction) error {
 	group.setMove(raft.Move{Version: t.Version}, o.Reason)
 	group.IsRefill = o.IsRefill && t.Supports(version.RefillFlag)
 	group.Move.Remove, _ = group.FindMember(o.Remove)
+	if slices.Contains(group.AssignedNodes, o.Remove) {
+		group.AssignedNodes = nil
+	}
 	if o.Add != 0 {
 		group.Move.Add = t.issueMember(o.Add)
 	}

@@ -173,6 +173,9 @@ type Group struct {
 	PreferredLeader identity.NodeID
 	// IsLeaderPinned means that an operator chose PreferredLeader, so rebalancing keeps it.
 	IsLeaderPinned bool
+	// AssignedNodes is nil, or the nodes that an operator has chosen, preferred leader first. They may not be members yet, or be retired.
+	// The assignment ends when a move removes one of them. It needs version.Assignments.
+	AssignedNodes []identity.NodeID
 	// Origin is zero until the first disaster recovery of the group.
 	Origin raft.Origin
 	// UncommittedTails has at most one element per generation, besides those of forks that await their offset reset.

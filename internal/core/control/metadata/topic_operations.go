@@ -24,6 +24,8 @@ type CreateTopic struct {
 	Placements [][]identity.NodeID `cbor:"4,keyasint"`
 	// HasDefaultReplicaCount means that the requester chose none. It has no effect without version.GrowingTopics.
 	HasDefaultReplicaCount bool `cbor:"100,keyasint,omitempty"`
+	// Assignments is empty, or repeats Placements.
+	Assignments []Assignment `cbor:"101,keyasint,omitempty"`
 }
 
 func (o *CreateTopic) apply(t *transaction) error {
@@ -37,6 +39,9 @@ func (o *CreateTopic) apply(t *transaction) error {
 	if err := t.ValidateNewTopic(o.Name, len(o.Placements), o.Settings); err != nil {
 		return err
 	}
+	if err := t.ValidateAssignments(Topic{}, o.Assignments, len(o.Placements), o.Settings.ReplicaCount); err != nil {
+		return err
+	}
 	if err := t.checkUnchanged("table", "topics", t.previous.TopicDeletionVersion); err != nil {
 		return err
 	}
@@ -44,11 +49,11 @@ func (o *CreateTopic) apply(t *transaction) error {
 	if o.HasDefaultReplicaCount && o.Settings.ReplicaCount < DefaultReplicaCount && t.Supports(version.GrowingTopics) {
 		topic.InitialReplicaCount = o.Settings.ReplicaCount
 	}
-	return t.writeTopicWithPartitions(topic, o.Placements)
+	return t.writeTopicWithPartitions(topic, o.Placements, o.Assignments)
 }
 
 // writeTopicWithPartitions writes topic with a further creating group for each placement.
-func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]identity.NodeID) error {
+func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]identity.NodeID, assignments []Assignment) error {
 	for index, nodeIDs := range placements {
 		if err := t.checkPlacement(nodeIDs, topic.Settings.ReplicaCount); err != nil {
 			return fmt.Errorf("create partition %d of topic %q: %w", len(topic.Groups)+index, topic.Name, err)
@@ -62,6 +67,7 @@ func (t *transaction) writeTopicWithPartitions(topic Topic, placements [][]ident
 		topic.Groups = append(topic.Groups, t.createGroup(statemachine.KindPartition, topic.ID, int32(len(topic.Groups)), nodeIDs))
 	}
 	t.writeTopic(topic)
+	t.writeAssignments(topic.ID, assignments)
 	return nil
 }
 
@@ -95,6 +101,7 @@ type AlterTopic struct {
 	Remote        RemoteChange        `cbor:"60,keyasint,omitzero"`
 	Compaction    CompactionChange    `cbor:"70,keyasint,omitzero"`
 	SegmentBytes  *int64              `cbor:"71,keyasint,omitempty"`
+	Assignments   []Assignment        `cbor:"101,keyasint,omitempty"`
 	Records       RecordChange        `cbor:"120,keyasint,omitzero"`
 }
 
@@ -128,14 +135,15 @@ func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSetting
 		v.validatePartitionCount(partitionCount, len(topic.Groups)),
 		v.validateSettings(settings, topic.Settings.ReplicaCount),
 		v.validateRemoteSettings(settings, topic.Settings.Remote),
-		v.validateMinQuorumSize(topic, settings.MinQuorumSize))
+		v.validateMinQuorumSize(topic, settings.MinQuorumSize),
+		v.ValidateAssignments(topic, alteration.Assignments, partitionCount, settings.ReplicaCount))
 }
 
 func (o *AlterTopic) apply(t *transaction) error {
 	settings, addedCount, err := t.ValidateAlteration(o)
 	topic, _ := t.GetTopicByID(o.ID)
 	fixesReplicaCount := o.ReplicaCount != nil && topic.FollowsNodeCount()
-	if err != nil || settings == topic.Settings && addedCount == 0 && !fixesReplicaCount {
+	if err != nil || settings == topic.Settings && addedCount == 0 && !fixesReplicaCount && t.HasAssignments(topic, o.Assignments) {
 		return err
 	}
 	if err := t.checkTopicUnchanged(o.ID); err != nil {
@@ -147,7 +155,7 @@ func (o *AlterTopic) apply(t *transaction) error {
 	if topic.Settings = settings; fixesReplicaCount {
 		topic.InitialReplicaCount = 0
 	}
-	return t.writeTopicWithPartitions(topic, o.Placements)
+	return t.writeTopicWithPartitions(topic, o.Placements, o.Assignments)
 }
 
 func dereferenceOr[T any](pointer *T, fallback T) T {

@@ -23,7 +23,8 @@ const (
 	CauseDiskUnknown Cause = "an eligible node has yet to report its disk usage"
 	CauseStalled     Cause = "every eligible node has failed to receive replicas; check that it can dial its peers"
 
-	CauseDisconnected Cause = "its node has no link to any eligible node; repair its network"
+	CauseAssignedNodeUnfit Cause = "the assigned node is down, in maintenance or lagging, or lacks disk space or memory"
+	CauseDisconnected      Cause = "its node has no link to any eligible node; repair its network"
 )
 
 // Blocker counts the groups whose required change waits for one cause.

@@ -49,7 +49,7 @@ func (p leaderPlanner) evacuateLeaders() {
 
 // canRebalanceLeader excludes internal groups, whose leaders rebuild soft state.
 func canRebalanceLeader(g *group) bool {
-	return g.isTransferable && !g.isInternal && !g.row.IsLeaderPinned && g.quorumMargin >= 0 && g.leader.isInService()
+	return g.isTransferable && !g.isInternal && !g.row.IsLeaderPinned && g.assignedNodes == nil && g.quorumMargin >= 0 && g.leader.isInService()
 }
 
 // balanceLeaderCounts transfers leadership until no leader's node leads two more

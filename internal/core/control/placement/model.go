@@ -152,6 +152,8 @@ type group struct {
 	plannedMove *metadata.OpenMove
 	// laterLearners are the members whose moves cannot be opened yet.
 	laterLearners []*node
+	// assignedNodes is nil unless an operator's assignment is in effect.
+	assignedNodes []*node
 	// leader is the preferred leader. It is nil only for a new group.
 	leader *node
 	// isMovable means that a move can be planned, and isTransferable that another

@@ -11,17 +11,20 @@ package placement
 func PlanChanges(input Input) Plan {
 	model := newClusterModel(input)
 	builder, required, leaders, replicas := &model.builder, newRequiredPlanner(model), leaderPlanner{model}, newBalancer(model)
+	assignments := newAssignmentPlanner(model)
 	required.retireNodes()
 	newCreator(model).replaceCreatingGroups()
 	successionPlanner{model}.planSuccessions()
 	leaders.evacuateLeaders() // the new leaders determine which targets add no follower
 	required.planRequiredMoves()
+	assignments.planAssignedChanges()
 	if !input.View.Settings.IsRebalancing {
 		leaders.evacuateLeaders()
 		leaders.emitLeaders()
 		return builder.plan
 	}
 	replicas.relieveDisks()
+	assignments.pinAssignedGroups()
 	replicas.spreadZones()
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !builder.hasBacklog {

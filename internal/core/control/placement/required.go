@@ -42,7 +42,7 @@ func (p requiredPlanner) planRequiredMoves() {
 }
 
 func (g *group) requiresMove() bool {
-	return len(g.members) != g.targetVoterCount || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })
+	return len(g.members) != g.targetVoterCount && g.assignedNodes == nil || slices.ContainsFunc(g.members, func(n *node) bool { return n.isLeaving })
 }
 
 // compareUrgency puts first the groups that the fewest further failures would stop. Of those, the
