@@ -150,6 +150,9 @@ func (o *brokerOptions) retryRequest(command *cobra.Command, request func(contex
 		if err != nil && strings.Contains(err.Error(), "tls alert record") { // franz-go has no sentinel for it
 			return auth.ErrTLSRequired
 		}
+		if err != nil && strings.Contains(err.Error(), "remote error: tls: bad certificate") { // nor has crypto/tls
+			return auth.ErrInvalidCertificate
+		}
 		if err == nil || isPermanentRefusal(err) {
 			return err
 		}

@@ -11,9 +11,10 @@ import (
 
 // credentialOptions holds the flags with which a command connects to a secured cluster.
 type credentialOptions struct {
-	secretFile                       string
-	userName, password, passwordFile string
-	caFile                           string
+	secretFile                          string
+	userName, password, passwordFile    string
+	certificateFile, keyFile, tokenFile string
+	caFile                              string
 }
 
 func (o *credentialOptions) addCredentialFlags(flags *pflag.FlagSet) {
@@ -21,7 +22,10 @@ func (o *credentialOptions) addCredentialFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.userName, "user", "", "`name` of a user of a secured cluster; overrides --secret-file")
 	flags.StringVar(&o.passwordFile, "password-file", "", "`file` with the password of --user; overrides --password")
 	flags.StringVar(&o.password, "password", "", "`password` of --user; set CHURNLOG_PASSWORD, because other processes can read a command line")
-	flags.StringVar(&o.caFile, "ca-file", "", "`file` with the CA certificates that --user trusts (default: those of the system)")
+	flags.StringVar(&o.certificateFile, "client-cert-file", "", "PEM `file` with the client certificate of a user; overrides --secret-file")
+	flags.StringVar(&o.keyFile, "client-key-file", "", "PEM `file` with the key of --client-cert-file")
+	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with the bearer token of a user, reread for each login; overrides --secret-file")
+	flags.StringVar(&o.caFile, "ca-file", "", "`file` with the CA certificates that a user trusts (default: those of the system)")
 }
 
 func (o *credentialOptions) hasPasswordWithoutUser() bool {
@@ -31,6 +35,14 @@ func (o *credentialOptions) hasPasswordWithoutUser() bool {
 // loadCredentials returns nil if the flags select plaintext.
 func (o *credentialOptions) loadCredentials() (*auth.Credentials, error) {
 	switch {
+	case (o.certificateFile == "") != (o.keyFile == ""):
+		return nil, newUsageError("--client-cert-file and --client-key-file need each other")
+	case o.userName != "" && o.certificateFile+o.tokenFile != "", o.certificateFile != "" && o.tokenFile != "":
+		return nil, newUsageError("--user, --client-cert-file and --token-file exclude each other")
+	case o.certificateFile != "":
+		return auth.LoadCertificateCredentials(o.certificateFile, o.keyFile, o.caFile)
+	case o.tokenFile != "":
+		return auth.LoadTokenCredentials(o.tokenFile, o.caFile)
 	case o.userName != "":
 		return o.loadUserCredentials()
 	case o.hasPasswordWithoutUser():
@@ -38,7 +50,7 @@ func (o *credentialOptions) loadCredentials() (*auth.Credentials, error) {
 	case o.secretFile != "":
 		return auth.LoadSecretCredentials(o.secretFile)
 	case o.caFile != "":
-		return nil, newUsageError("--ca-file needs --user")
+		return nil, newUsageError("--ca-file needs --user, --client-cert-file or --token-file")
 	default:
 		return nil, nil
 	}

@@ -33,7 +33,7 @@ func newUsageError(format string, arguments ...any) error {
 
 const (
 	capacityHint    = "A drain finishes once `churnlog serve --join` adds nodes, or `churnlog topic alter` lowers --replicas or the retention."
-	credentialsHint = "Check --user and --password-file, or that --secret-file is the current one of this cluster."
+	credentialsHint = "Check --user and --password-file, --token-file, or that --secret-file is the current one of this cluster."
 	roleHint        = "Use --secret-file, or a --user with a higher role or an ACL for it. Appends need the role write, and other changes the role admin."
 )
 
@@ -48,6 +48,8 @@ var errorHints = []struct {
 	{auth.ErrTLSRequired, "The cluster is secured. Add --secret-file, or --user, --password-file and --ca-file."},
 	{auth.ErrTLSDisabled, "The node runs without a secret. Omit --secret-file and --user, and unset their environment variables."},
 	{auth.ErrUntrustedServer, "Check that --secret-file, or --ca-file with --user, is the current one of this cluster."},
+	{auth.ErrInvalidCertificate, "Check that --client-cert-file is valid, comes from an authority in the node's --client-ca-file, and has a user as its common name."},
+	{auth.ErrInvalidToken, "Check that --token-file holds a current token for the node's --oauth-issuer and --oauth-audience."},
 	{auth.ErrInvalidCredentials, credentialsHint},
 	{kerr.SaslAuthenticationFailed, credentialsHint},
 	{auth.ErrPermissionDenied, roleHint},

@@ -36,16 +36,18 @@ read records and use consumer groups, write may also append, and admin may do ev
 The role restricted may do only what its ACLs allow; see churnlog acl.
 
 Without --new-password-file, a random password is generated, and is the only text on
-standard output. It cannot be shown again.`,
+standard output. It cannot be shown again. A user with --no-password logs in only with a
+client certificate or a token.`,
 		Example: `  churnlog user create shipments --role write --secret-file secret > password
   churnlog user create grafana --role monitor --new-password-file password --secret-file secret`,
 		Args: requireArguments("NAME"),
 	}
 	role := command.Flags().String("role", "", "`role` of the user: restricted, monitor, read, write or admin (required)")
 	passwordFile := command.Flags().String("new-password-file", "", "`file` with the new user's password, or - for standard input")
+	hasNoPassword := command.Flags().Bool("no-password", false, "let only a client certificate or a token identify the user")
 	options := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		request := admin.CreateUserRequest{Name: arguments[0], Role: *role}
+		request := admin.CreateUserRequest{Name: arguments[0], Role: *role, HasNoPassword: *hasNoPassword}
 		_, roleErr := account.ParseRole(*role)
 		if err := cmp.Or(metadata.ValidateUserName(request.Name), roleErr); err != nil {
 			return usageError{err}
@@ -53,8 +55,13 @@ standard output. It cannot be shown again.`,
 		if options.hasPasswordWithoutUser() {
 			return newUsageError("--password and --password-file authenticate the --user who runs the command; give the password of %q with --new-password-file", request.Name)
 		}
-		if request.Password, err = selectNewPassword(command, *passwordFile); err != nil {
-			return fmt.Errorf("--new-password-file %q: %w", *passwordFile, err)
+		if *hasNoPassword && *passwordFile != "" {
+			return newUsageError("--no-password and --new-password-file exclude each other")
+		}
+		if !*hasNoPassword {
+			if request.Password, err = selectNewPassword(command, *passwordFile); err != nil {
+				return fmt.Errorf("--new-password-file %q: %w", *passwordFile, err)
+			}
 		}
 		user, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.User, error) {
 			return client.CreateUser(ctx, request)
@@ -63,7 +70,7 @@ standard output. It cannot be shown again.`,
 			return err
 		}
 		summary := fmt.Sprintf("created user %s with the role %s\n", request.Name, escapeText(user.Role))
-		if *passwordFile != "" {
+		if *passwordFile != "" || *hasNoPassword {
 			return options.printResult(command, createdUser{User: user}, summary)
 		}
 		command.PrintErr(summary)

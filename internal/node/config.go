@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 // Config holds the settings of a node. An empty advertised address is derived
@@ -28,6 +29,9 @@ type Config struct {
 	SecretFile string
 	// CertificateFile and KeyFile, if set, hold the certificate of the Kafka and admin listeners.
 	CertificateFile, KeyFile string
+	// ClientCAFile and Tokens, if set, let client certificates and bearer tokens identify users.
+	ClientCAFile string
+	Tokens       auth.TokenConfig
 	// RemoteCredentialsFile or UsesCloudRole selects the credentials for an S3 object store.
 	RemoteCredentialsFile string
 	UsesCloudRole         bool
@@ -72,6 +76,8 @@ func (c *Config) Validate() error {
 		return errors.New("--tls-cert-file and --tls-key-file need each other")
 	case c.CertificateFile != "" && c.SecretFile == "":
 		return errors.New("--tls-cert-file needs --secret-file")
+	case (c.ClientCAFile != "" || c.Tokens.KeySet != "") && c.SecretFile == "":
+		return errors.New("--client-ca-file and --oauth-key-set need --secret-file")
 	case c.RemoteCredentialsFile != "" && c.UsesCloudRole:
 		return errors.New("--remote-credentials-file and --remote-cloud-role exclude each other")
 	case c.DeadNodeTimeout <= 0:
@@ -83,7 +89,7 @@ func (c *Config) Validate() error {
 	case c.RemovalGrace < 0:
 		return fmt.Errorf("--removal-grace is %s and must not be negative", c.RemovalGrace)
 	}
-	if err := errors.Join(metadata.ValidateNodeName(c.Name), metadata.ValidateZone(c.Zone)); err != nil {
+	if err := errors.Join(metadata.ValidateNodeName(c.Name), metadata.ValidateZone(c.Zone), c.Tokens.Validate()); err != nil {
 		return err
 	}
 	for _, address := range c.JoinAddresses {

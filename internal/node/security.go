@@ -23,6 +23,8 @@ func (n *node) loadSecret() (tcpnet.Security, error) {
 		SecretFile:      n.config.SecretFile,
 		CertificateFile: n.config.CertificateFile,
 		KeyFile:         n.config.KeyFile,
+		ClientCAFile:    n.config.ClientCAFile,
+		Tokens:          n.config.Tokens,
 		Hosts:           n.config.listHosts(),
 		Logger:          n.config.Logger,
 	})

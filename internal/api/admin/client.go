@@ -216,7 +216,7 @@ func (c *Client) encodeRequest(ctx context.Context, address string, request Requ
 		httpRequest.Header.Set(firstViewVersionHeader, strconv.FormatUint(*request.firstViewVersion, 10))
 	}
 	if c.config.Credentials != nil {
-		httpRequest.SetBasicAuth(c.config.Credentials.GetLogin())
+		c.config.Credentials.SetAuthorization(httpRequest)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/acl"
@@ -27,7 +28,7 @@ const revocationPollInterval = 200 * time.Millisecond
 
 var errRevoked = fmt.Errorf("the credentials or a permission were revoked during the request: %w", errcode.ErrUnknownOutcome)
 
-var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic)")
+var errCredentialsRequired = errcode.New("credentials_required", "the route requires a user name and password (HTTP Basic), a bearer token or a client certificate")
 
 // ruleSyncTimeout limits the wait for newer rules before a denial.
 const ruleSyncTimeout = 2 * time.Second
@@ -131,17 +132,26 @@ func (c *caller) cancelOnRevocation(ctx context.Context, cancel context.CancelCa
 }
 
 func (s *server) authenticateRequest(request *http.Request) (auth.Principal, error) {
-	userName, password, hasCredentials := request.BasicAuth()
-	if !hasCredentials {
-		return auth.Principal{}, errCredentialsRequired
+	if userName, password, hasPassword := request.BasicAuth(); hasPassword {
+		return s.Authenticator.CheckPassword(request.Context(), userName, password)
 	}
-	return s.Authenticator.CheckPassword(request.Context(), userName, password)
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return s.Authenticator.CheckToken(request.Context(), token)
+	}
+	if secured, isTLS := getConnection(request).socket.(*tlsconn.Conn); isTLS {
+		if chain := secured.ConnectionState().PeerCertificates; len(chain) > 0 {
+			return s.Authenticator.CheckCertificate(request.Context(), chain)
+		}
+	}
+	return auth.Principal{}, errCredentialsRequired
 }
 
 func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request, err error) {
 	s.Logger.Warn("refused an admin request", "route", request.Pattern, "client_address", request.RemoteAddr, "error", err)
 	if errors.Is(err, errCredentialsRequired) || errors.Is(err, auth.ErrInvalidCredentials) {
 		writer.Header().Set("WWW-Authenticate", `Basic realm="churnlog"`)
+	} else if errors.Is(err, auth.ErrInvalidToken) {
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="churnlog", error="invalid_token"`)
 	}
 	writeError(writer, err)
 }

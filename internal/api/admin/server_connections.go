@@ -26,7 +26,7 @@ func Listen(address string, authenticator *auth.Authenticator, maxConnectionCoun
 	if authenticator == nil {
 		return limited, nil
 	}
-	return tlsconn.NewListener(limited, authenticator.NewServerTLSConfig(), tlsRequiredReply), nil
+	return tlsconn.NewListener(limited, authenticator.NewAdminTLSConfig(), tlsRequiredReply), nil
 }
 
 // connectionKey is the key of a request's *connection in its context.

@@ -62,6 +62,8 @@ var httpStatuses = map[string]int{
 
 	errCredentialsRequired.Code:     http.StatusUnauthorized,
 	auth.ErrInvalidCredentials.Code: http.StatusUnauthorized,
+	auth.ErrInvalidCertificate.Code: http.StatusUnauthorized,
+	auth.ErrInvalidToken.Code:       http.StatusUnauthorized,
 	auth.ErrPermissionDenied.Code:   http.StatusForbidden,
 	metadata.ErrUserNotFound.Code:   http.StatusNotFound,
 	metadata.ErrUserExists.Code:     http.StatusConflict,

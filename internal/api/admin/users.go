@@ -22,6 +22,8 @@ var errNotSecured = errcode.New("not_secured", "the node runs without --secret-f
 type User struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	// HasNoPassword means that only a client certificate or a token identifies the user.
+	HasNoPassword bool `json:"no_password,omitempty"`
 	// Version distinguishes users that had the same name.
 	Version uint64 `json:"version"`
 }
@@ -36,10 +38,12 @@ type CreateUserRequest struct {
 	Name     string `json:"name"`
 	Role     string `json:"role"`
 	Password string `json:"password"`
+	// HasNoPassword requires an empty Password.
+	HasNoPassword bool `json:"no_password,omitempty"`
 }
 
 func describeUser(user account.User) User {
-	return User{Name: user.Name, Role: user.Role.String(), Version: user.Version}
+	return User{Name: user.Name, Role: user.Role.String(), HasNoPassword: !user.HasPassword(), Version: user.Version}
 }
 
 func (s *server) listUsers(request *http.Request) (UserList, error) {
@@ -70,7 +74,12 @@ func (s *server) createUser(request *http.Request) (User, error) {
 	if err != nil {
 		return User{}, err
 	}
-	if creation.Verifiers, err = auth.DeriveVerifiers(view.GetInitialClusterID(), body.Name, body.Password); err != nil {
+	if !body.HasNoPassword {
+		creation.Verifiers, err = auth.DeriveVerifiers(view.GetInitialClusterID(), body.Name, body.Password)
+	} else if body.Password != "" {
+		err = fmt.Errorf("%w: password and no_password exclude each other", errcode.ErrInvalidArgument)
+	}
+	if err != nil {
 		return User{}, err
 	}
 	view, err = s.submitChange(request, controller.Request{CreateUser: creation}, "user", creation.Name, "role", creation.Role)

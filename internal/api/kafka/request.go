@@ -22,7 +22,7 @@ const (
 // readRequests starts requests until an error ends the connection's input.
 func (c *connection) readRequests() (err error) {
 	if secured, isTLS := c.socket.(*tlsconn.Conn); isTLS {
-		c.reader.Offload(func() { err = secured.Handshake() })
+		err = c.completeHandshake(secured)
 	}
 	for err == nil && c.readContext.Err() == nil {
 		switch {
@@ -84,6 +84,8 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, wire.ErrMalformed)
 	case api.requiresLogin() && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
+	case api.requiresLogin() && c.login.isExpired():
+		return errSessionExpired
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil && !c.awaitJoin():
 		c.server.stopListeningUntilJoined()
 		return errNotMember // a disconnect makes the client try another bootstrap address

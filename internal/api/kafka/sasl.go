@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/service/access"
@@ -21,27 +23,40 @@ const (
 	// authenticated, so that it cannot delay those that have. A login takes 5 requests at most.
 	maxLoginRequestBytes = 4 << 10
 	maxLoginRequestCount = 8
+	// maxBearerRequestBytes has room for a token with many claims. A larger frame would need memory from a budget, and leave the loop.
+	maxBearerRequestBytes = wire.ReadBufferBytes - wire.SizePrefixBytes
+
+	// maxAnnouncedLifetime keeps a distant expiry from overflowing the timers of clients.
+	maxAnnouncedLifetime = 7 * 24 * time.Hour
 
 	// tlsRequiredReply answers a client that uses plaintext. It is the TLS alert
 	// protocol_version, which clients recognize in place of a response.
 	tlsRequiredReply = "\x15\x03\x03\x00\x02\x02\x46"
 )
 
-var errAuthenticationFailed = errors.New("authentication failed")
+var (
+	errAuthenticationFailed = errors.New("authentication failed")
+	errUserChanged          = errors.New("a connection cannot change its user")
+	// errSessionExpired causes a reset, after which a client that cannot re-authenticate logs in again.
+	errSessionExpired = errors.New("the token or certificate of the connection has expired")
+)
 
 // anonymousPrincipal is that of every connection to a server without an Authenticator.
 var anonymousPrincipal = auth.Principal{Role: account.RoleAdmin}
 
 // login is the authentication state of a connection.
 type login struct {
-	// principal is nil until the connection has authenticated, and then never changes.
+	// principal is nil until the connection has authenticated, and never changes once it is established.
 	principal *auth.Principal
 	session   *access.Session // of principal
 
 	// Only the reader uses the remaining fields.
 	requestCount int
+	// expiresAt, unless it is zero, is the time from which only a re-authentication (KIP-368) is accepted.
+	expiresAt time.Time
 	// exchange is set from the SaslHandshake request to the last token.
-	exchange auth.Exchange
+	exchange  auth.Exchange
+	mechanism string // of exchange
 	// usesRawTokens is true after version 0 of SaslHandshake, whose tokens are frames
 	// without a header.
 	usesRawTokens bool
@@ -52,10 +67,43 @@ type login struct {
 func (l *login) isComplete() bool { return l.principal != nil }
 
 func (l *login) getMaxRequestBytes() uint32 {
-	if l.isComplete() {
+	switch {
+	case l.exchange == nil && l.isComplete():
 		return maxRequestBytes
+	case l.exchange != nil && l.mechanism == auth.MechanismOAuthBearer:
+		return maxBearerRequestBytes
+	default:
+		return maxLoginRequestBytes
 	}
-	return maxLoginRequestBytes
+}
+
+func (l *login) isExpired() bool { return !l.expiresAt.IsZero() && !time.Now().Before(l.expiresAt) }
+
+// completeHandshake performs the TLS handshake, and logs in the user of a client certificate. A SASL login may follow, and replaces that user.
+func (c *connection) completeHandshake(secured *tlsconn.Conn) (err error) {
+	var principal auth.Principal
+	c.reader.Offload(func() {
+		if err = secured.Handshake(); errors.Is(err, auth.ErrInvalidCertificate) {
+			secured.AwaitAlertDelivery()
+		} else if chain := secured.ConnectionState().PeerCertificates; err == nil && len(chain) > 0 {
+			principal, err = c.server.config.Authenticator.CheckCertificate(c.readContext, chain)
+		}
+	})
+	if errors.Is(err, auth.ErrInvalidCertificate) {
+		return fmt.Errorf("%w: %w", errAuthenticationFailed, err)
+	}
+	if principal.Role != account.RoleNone {
+		c.completeLogin(principal)
+	}
+	return err
+}
+
+func (c *connection) completeLogin(principal auth.Principal) {
+	c.login.exchange, c.login.expiresAt = nil, principal.ExpiresAt
+	if !c.isEstablished {
+		c.setPrincipal(&principal)
+		tlsconn.MarkAuthenticated(c.socket)
+	}
 }
 
 // GetUserName implements wire.User.
@@ -68,7 +116,7 @@ func (l *login) GetUserName() string {
 
 // prepareMessage prepares the request or the raw token in a frame.
 func (c *connection) prepareMessage(received *call, message []byte) error {
-	if c.login.isComplete() {
+	if c.login.isComplete() && (c.login.exchange == nil || !c.login.usesRawTokens) {
 		return c.prepareRequest(received, message)
 	}
 	if c.login.requestCount++; c.login.requestCount > maxLoginRequestCount {
@@ -83,16 +131,16 @@ func (c *connection) prepareMessage(received *call, message []byte) error {
 func prepareSASLHandshake(c *connection, received *call, decoded kmsg.Request) {
 	request := decoded.(*kmsg.SASLHandshakeRequest)
 	response := &kmsg.SASLHandshakeResponse{Version: request.Version}
-	if c.login.isComplete() || c.login.exchange != nil {
+	if c.login.isComplete() && c.login.expiresAt.IsZero() || c.login.exchange != nil {
 		response.ErrorCode = kerr.IllegalSaslState.Code
 		c.answerCall(received, response)
 		return
 	}
-	response.SupportedMechanisms = auth.ListMechanisms()
+	response.SupportedMechanisms = c.server.config.Authenticator.ListEnabledMechanisms()
 	if c.login.exchange = c.server.config.Authenticator.StartExchange(request.Mechanism); c.login.exchange == nil {
 		response.ErrorCode = kerr.UnsupportedSaslMechanism.Code
 	} else {
-		c.login.usesRawTokens = request.Version == 0
+		c.login.mechanism, c.login.usesRawTokens = request.Mechanism, request.Version == 0
 	}
 	c.answerCall(received, response)
 }
@@ -112,6 +160,8 @@ func prepareSASLAuthenticate(c *connection, received *call, decoded kmsg.Request
 		return
 	case failure != nil:
 		response.ErrorCode, response.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(failure.Error())
+	case c.login.exchange == nil && !c.login.expiresAt.IsZero():
+		response.SessionLifetimeMillis = min(max(time.Until(c.login.expiresAt), time.Millisecond), maxAnnouncedLifetime).Milliseconds()
 	}
 	c.answerCall(received, response)
 }
@@ -134,15 +184,16 @@ func (c *connection) answerToken(token []byte) []byte {
 	var principal auth.Principal
 	var err error
 	c.reader.Offload(func() { reply, principal, err = c.login.exchange(c.readContext, string(token)) })
+	if principal.Role != account.RoleNone && c.isEstablished && !principal.IsSameUser(*c.login.principal) {
+		err = errUserChanged
+	}
 	switch {
 	case errcode.IsRetryable(err):
 		c.login.failure = err
 	case err != nil:
 		c.login.failure = fmt.Errorf("%w: %w", errAuthenticationFailed, err)
 	case principal.Role != account.RoleNone:
-		c.login.exchange = nil
-		c.setPrincipal(&principal)
-		tlsconn.MarkAuthenticated(c.socket)
+		c.completeLogin(principal)
 	}
 	return []byte(reply)
 }

@@ -31,7 +31,7 @@ func (c *connection) serveDescribeUsers(current *call, request *kmsg.DescribeUse
 	defer memory.Release()
 	requested := request.Users
 	for user := range topics.view.Users() {
-		if len(request.Users) == 0 {
+		if len(request.Users) == 0 && user.HasPassword() {
 			requested = append(requested, kmsg.DescribeUserSCRAMCredentialsRequestUser{Name: user.Name})
 		}
 	}
@@ -40,7 +40,7 @@ func (c *connection) serveDescribeUsers(current *call, request *kmsg.DescribeUse
 	}
 	for _, user := range requested {
 		result := kmsg.DescribeUserSCRAMCredentialsResponseResult{User: user.Name, CredentialInfos: credentials}
-		if _, exists := topics.view.GetUser(user.Name); !exists {
+		if stored, _ := topics.view.GetUser(user.Name); !stored.HasPassword() {
 			result.ErrorCode, result.CredentialInfos = kerr.ResourceNotFound.Code, nil
 		}
 		response.Results = append(response.Results, result)

@@ -180,7 +180,7 @@ func (s *Server) listenAgain(address string) error {
 func (s *Server) acceptConnections(listener net.Listener) error {
 	listener = s.limitConnections(listener)
 	if s.config.Authenticator != nil {
-		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewServerTLSConfig(), tlsRequiredReply)
+		listener = tlsconn.NewListener(listener, s.config.Authenticator.NewKafkaTLSConfig(), tlsRequiredReply)
 	}
 	cancelClose := context.AfterFunc(s.listenContext, func() { listener.Close() })
 	defer cancelClose()

@@ -17,6 +17,9 @@ type User struct {
 	Version uint64 `cbor:"4,keyasint"`
 }
 
+// HasPassword is false for a user that only a certificate or a token identifies.
+func (u User) HasPassword() bool { return u.Verifiers != Verifiers{} }
+
 // Verifiers check a password without holding it. Each is a SCRAM StoredKey followed by
 // a ServerKey. No password matches the zero value.
 type Verifiers struct {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -48,9 +51,18 @@ type Directory interface {
 type Principal struct {
 	Name string
 	Role account.Role
+	// ExpiresAt is the end of the token or certificate, and zero for a password.
+	ExpiresAt time.Time
 
 	userVersion uint64
 	secretID    string // empty for a user
+	// clientAuthority is nil unless a certificate identified the user.
+	clientAuthority *x509.Certificate
+}
+
+// IsSameUser reports whether p and other are one user, whatever identified it.
+func (p Principal) IsSameUser(other Principal) bool {
+	return p.Name == other.Name && p.userVersion == other.userVersion && p.secretID == other.secretID
 }
 
 // Authenticator checks the credentials of clients. It is safe for concurrent use.
@@ -78,7 +90,7 @@ func (a *Authenticator) GetACLs() *acl.Table { return a.directory.GetACLs() }
 // SyncACLs returns once GetACLs includes every change that was committed before the call, also after a crash.
 func (a *Authenticator) SyncACLs(ctx context.Context) error { return a.directory.SyncUsers(ctx) }
 
-// IsRevoked reports whether the user of principal was deleted, or its secret was retired.
+// IsRevoked reports whether the user of principal was deleted, or its secret or client authority was retired.
 func (a *Authenticator) IsRevoked(principal Principal) bool {
 	if principal.secretID != "" {
 		for _, accepted := range a.keys.current.Load().authorities {
@@ -89,7 +101,7 @@ func (a *Authenticator) IsRevoked(principal Principal) bool {
 		return true
 	}
 	user, exists := a.directory.GetUser(principal.Name)
-	return !exists || user.Version != principal.userVersion
+	return !exists || user.Version != principal.userVersion || principal.clientAuthority != nil && !a.isClientAuthority(principal.clientAuthority)
 }
 
 // CheckPassword authenticates a user, or a holder of the secret. Only the first use of a
@@ -126,6 +138,15 @@ func (a *Authenticator) checkUser(ctx context.Context, name string, isMatch func
 		}
 	}
 	return Principal{Name: user.Name, Role: user.Role, userVersion: user.Version}, nil
+}
+
+// checkNamedUser looks up the user that field of a verified certificate or token names. The error for an absent one wraps refusal.
+func (a *Authenticator) checkNamedUser(ctx context.Context, name string, refusal error, field string) (Principal, error) {
+	principal, err := a.checkUser(ctx, name, func(_ context.Context, user account.User) bool { return user.Role != account.RoleNone })
+	if errors.Is(err, ErrInvalidCredentials) {
+		return Principal{}, fmt.Errorf("%w: %s is %.140q, and no user has that name", refusal, field, name)
+	}
+	return principal, err
 }
 
 func (a *Authenticator) matchPassword(ctx context.Context, user account.User, password string) bool {

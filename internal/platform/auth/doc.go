@@ -2,8 +2,9 @@
 //
 // The secret derives a certificate authority and the password of a built-in admin. Each
 // node issues its own certificate (Keyring), and checks clients against the secret and
-// the replicated users (Authenticator). Clients connect with Credentials.
+// the replicated users (Authenticator). A password, a client certificate or a token
+// identifies a user. Clients connect with Credentials.
 //
-// No error or log line holds a secret, a password or a verifier. docs/security.md
+// No error or log line holds a secret, a password, a token or a verifier. docs/security.md
 // describes the design.
 package auth

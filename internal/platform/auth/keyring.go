@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,9 @@ type KeyringConfig struct {
 	// CertificateFile and KeyFile, if set, hold the certificate that Kafka and admin
 	// clients see, unless they hold the secret.
 	CertificateFile, KeyFile string
+	// ClientCAFile, if set, holds the authorities whose client certificates identify users.
+	ClientCAFile string
+	Tokens       TokenConfig
 	// Hosts are the DNS names and IP addresses of the node.
 	Hosts  []string
 	Logger *slog.Logger
@@ -37,7 +41,10 @@ type Keyring struct {
 	keys   *fileValue[nodeKeys]
 	// providedCertificate is nil without a CertificateFile.
 	providedCertificate *fileValue[tls.Certificate]
-	reloadWarnings      rate.Sometimes
+	// clientAuthorities is nil without a ClientCAFile, and keySource without Tokens.
+	clientAuthorities *fileValue[clientAuthorities]
+	keySource         keySource
+	reloadWarnings    rate.Sometimes
 }
 
 // nodeKeys is what a node derives from one version of its secret file.
@@ -57,11 +64,24 @@ func OpenKeyring(config KeyringConfig) (*Keyring, error) {
 	if k.keys, err = loadFileValue(k.deriveKeys, config.SecretFile); err != nil {
 		return nil, fmt.Errorf("--secret-file %q: %w", config.SecretFile, err)
 	}
-	if config.CertificateFile == "" {
-		return k, nil
+	if config.CertificateFile != "" {
+		if k.providedCertificate, err = loadFileValue(parseKeyPair, config.CertificateFile, config.KeyFile); err != nil {
+			return nil, fmt.Errorf("--tls-cert-file %q and --tls-key-file %q: %w", config.CertificateFile, config.KeyFile, err)
+		}
 	}
-	if k.providedCertificate, err = loadFileValue(parseKeyPair, config.CertificateFile, config.KeyFile); err != nil {
-		return nil, fmt.Errorf("--tls-cert-file %q and --tls-key-file %q: %w", config.CertificateFile, config.KeyFile, err)
+	if config.ClientCAFile != "" {
+		if k.clientAuthorities, err = loadFileValue(k.parseClientAuthorities, config.ClientCAFile); err != nil {
+			return nil, fmt.Errorf("--client-ca-file %q: %w", config.ClientCAFile, err)
+		}
+	}
+	if location := config.Tokens.KeySet; isURL(location) {
+		k.keySource = newKeySetEndpoint(location, config.Logger)
+	} else if location != "" {
+		file, err := loadFileValue(parseKeySet, location)
+		if err != nil {
+			return nil, fmt.Errorf("--oauth-key-set %q: %w", location, err)
+		}
+		k.keySource = keySetFile{file}
 	}
 	return k, nil
 }
@@ -96,8 +116,13 @@ func newTLSConfig(minVersion uint16) *tls.Config {
 	return &tls.Config{MinVersion: minVersion, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
 }
 
-// WatchFiles calls ReloadFiles every second until ctx ends.
+// WatchFiles calls ReloadFiles every second, and follows the key set at a URL, until ctx ends.
 func (k *Keyring) WatchFiles(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	if endpoint, isEndpoint := k.keySource.(*keySetEndpoint); isEndpoint {
+		watchers.Go(func() { endpoint.watchKeys(ctx) })
+	}
 	for wakeup.WaitForTick(ctx, reloadInterval) {
 		k.ReloadFiles()
 	}
@@ -111,6 +136,12 @@ func (k *Keyring) ReloadFiles() {
 	}
 	if k.providedCertificate != nil {
 		k.reloadFile(k.config.CertificateFile, k.providedCertificate.reload)
+	}
+	if k.clientAuthorities != nil {
+		k.reloadFile(k.config.ClientCAFile, k.clientAuthorities.reload)
+	}
+	if file, isFile := k.keySource.(keySetFile); isFile {
+		k.reloadFile(k.config.Tokens.KeySet, file.reload)
 	}
 }
 
@@ -144,7 +175,7 @@ func (k *Keyring) ReportPeerRefusal(err error) {
 	k.config.Logger.Warn("refused a peer connection", "error", err)
 }
 
-// NewServerTLSConfig returns the configuration of the Kafka and admin listeners.
+// NewServerTLSConfig returns the configuration of a listener that requests no client certificate.
 func (k *Keyring) NewServerTLSConfig() *tls.Config {
 	config := newTLSConfig(tls.VersionTLS12)
 	config.GetCertificate = k.selectCertificate

@@ -26,8 +26,16 @@ var (
 		"upgrade it, or set sasl.mechanism=PLAIN")
 )
 
-// ListMechanisms returns the names that StartExchange accepts.
+// ListMechanisms returns the mechanisms of passwords.
 func ListMechanisms() []string { return []string{mechanismSCRAM512, mechanismSCRAM256, mechanismPlain} }
+
+// ListEnabledMechanisms returns the names that StartExchange accepts.
+func (a *Authenticator) ListEnabledMechanisms() []string {
+	if a.keySource == nil {
+		return ListMechanisms()
+	}
+	return append(ListMechanisms(), MechanismOAuthBearer)
+}
 
 // Exchange is the server's side of one SASL authentication. It answers one message of
 // the client per call, and has ended once it returns an error or a Principal with a role.
@@ -44,6 +52,11 @@ func (a *Authenticator) StartExchange(mechanism string) Exchange {
 		exchange.hash, exchange.selectVerifier = scram.SHA512, func(v account.Verifiers) []byte { return v.SHA512[:] }
 	case mechanismPlain:
 		return a.answerPlain
+	case MechanismOAuthBearer:
+		if a.keySource == nil {
+			return nil
+		}
+		return a.answerBearer
 	default:
 		return nil
 	}

@@ -41,3 +41,6 @@ func sendLastReply(tcp tcpSocket, reply string) {
 		_, _ = io.CopyN(io.Discard, tcp, int64(defaultLimits.maxInputBytes)) // the caller closes tcp whatever the result
 	}
 }
+
+// AwaitAlertDelivery gives the client time to read the alert of a failed handshake. It blocks.
+func (c *Conn) AwaitAlertDelivery() { sendLastReply(c.socket.tcp, "") }
