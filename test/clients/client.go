@@ -13,7 +13,9 @@ type Client struct {
 	command []string
 	// The settings are those that differ from the library's defaults.
 	producerSettings, consumerSettings []string
-	isIdempotent                       bool
+	// variables override those of the testbed.
+	variables    []string
+	isIdempotent bool
 	// supportsFleet means that the driver can run several producers, and consume several topics.
 	supportsFleet bool
 	defects       []defect

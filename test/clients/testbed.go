@@ -110,7 +110,7 @@ func (t *testbed) startConsumer(ctx context.Context, client Client, index int) (
 }
 
 func (t *testbed) connectDriver(command *exec.Cmd, login login, logName string) (*driver, error) {
-	command.Env = append(command.Env, login.listVariables()...)
+	command.Env = append(login.listVariables(), command.Env...)
 	started, err := startDriver(command, newLayout(t.config), filepath.Join(t.config.OutputDirectory, logName))
 	if err != nil {
 		return nil, fmt.Errorf("start %q in %s, which `make install-clients` fills: %w", command.Args, command.Dir, err)
@@ -126,6 +126,7 @@ func (t *testbed) newDriverCommand(ctx context.Context, client Client, action st
 	command.Dir = t.config.DriverDirectory
 	command.Env = append(command.Environ(), "BROKERS="+strings.Join(t.cluster.ListKafkaAddresses(), ","), "TOPIC="+client.Name,
 		"CONSUMED_TOPICS="+strings.Join(newLayout(t.config).listTopics(client.Name), ","))
+	command.Env = append(command.Env, client.variables...)
 	return command
 }
 

@@ -3,13 +3,17 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/oauth"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
@@ -28,8 +32,23 @@ func listFranzOptions(config connectionConfig, logName string, options ...kgo.Op
 		options = append(options, kgo.SASL(scram.Auth{User: config.user, Pass: config.password}.AsSha256Mechanism()))
 	case "SCRAM-SHA-512":
 		options = append(options, kgo.SASL(scram.Auth{User: config.user, Pass: config.password}.AsSha512Mechanism()))
+	case "OAUTHBEARER":
+		options = append(options, kgo.SASL(oauth.Oauth(func(context.Context) (oauth.Auth, error) { return requestToken(config.user) })))
 	}
 	return options
+}
+
+func requestToken(clientID string) (oauth.Auth, error) {
+	response, err := http.PostForm(os.Getenv("TOKEN_URL"), url.Values{"grant_type": {"client_credentials"}, "client_id": {clientID}})
+	if err != nil {
+		return oauth.Auth{}, err
+	}
+	defer response.Body.Close()
+	var grant struct {
+		AccessToken string `json:"access_token"`
+	}
+	err = json.NewDecoder(response.Body).Decode(&grant)
+	return oauth.Auth{Token: grant.AccessToken}, err
 }
 
 func produceWithFranz(config connectionConfig, settings []string) error {

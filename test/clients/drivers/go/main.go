@@ -81,12 +81,16 @@ func readConnectionConfig() (connectionConfig, error) {
 		user:      os.Getenv("SASL_USER"),
 		password:  os.Getenv("SASL_PASSWORD"),
 	}
-	if config.mechanism == "" {
+	if os.Getenv("CA_FILE") == "" {
 		return config, nil
 	}
 	certificate, err := os.ReadFile(os.Getenv("CA_FILE"))
 	config.tls = &tls.Config{RootCAs: x509.NewCertPool()}
 	config.tls.RootCAs.AppendCertsFromPEM(certificate)
+	if path := os.Getenv("CERTIFICATE_FILE"); path != "" && err == nil {
+		config.mechanism, config.tls.Certificates = "", make([]tls.Certificate, 1)
+		config.tls.Certificates[0], err = tls.LoadX509KeyPair(path, os.Getenv("KEY_FILE"))
+	}
 	return config, err
 }
 

@@ -1,6 +1,9 @@
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -41,16 +44,39 @@ public final class JavaDriver implements ConsumerRebalanceListener {
     var settings = new Properties();
     settings.put("bootstrap.servers", ENVIRONMENT.get("BROKERS"));
     var mechanism = ENVIRONMENT.get("SASL_MECHANISM");
-    if (mechanism != null) {
+    if (mechanism == null) {
+      return settings;
+    }
+    settings.put("security.protocol", "SASL_SSL");
+    settings.put("ssl.truststore.type", "PEM");
+    settings.put("ssl.truststore.location", ENVIRONMENT.get("CA_FILE"));
+    settings.put("sasl.mechanism", mechanism);
+    if (ENVIRONMENT.containsKey("CERTIFICATE_FILE")) {
+      settings.put("security.protocol", "SSL");
+      settings.put("ssl.keystore.type", "PEM");
+      settings.put("ssl.keystore.certificate.chain", readNamedFile("CERTIFICATE_FILE"));
+      settings.put("ssl.keystore.key", readNamedFile("KEY_FILE"));
+    } else if (mechanism.equals("OAUTHBEARER")) {
+      System.setProperty("org.apache.kafka.sasl.oauthbearer.allowed.urls", ENVIRONMENT.get("TOKEN_URL"));
+      settings.put("sasl.jaas.config", "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;");
+      settings.put("sasl.login.callback.handler.class", "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginCallbackHandler");
+      settings.put("sasl.oauthbearer.token.endpoint.url", ENVIRONMENT.get("TOKEN_URL"));
+      settings.put("sasl.oauthbearer.client.credentials.client.id", ENVIRONMENT.get("SASL_USER"));
+      settings.put("sasl.oauthbearer.client.credentials.client.secret", ENVIRONMENT.get("SASL_PASSWORD"));
+    } else {
       var module = mechanism.equals("PLAIN") ? "plain.PlainLoginModule" : "scram.ScramLoginModule";
-      settings.put("security.protocol", "SASL_SSL");
-      settings.put("ssl.truststore.type", "PEM");
-      settings.put("ssl.truststore.location", ENVIRONMENT.get("CA_FILE"));
-      settings.put("sasl.mechanism", mechanism);
       settings.put("sasl.jaas.config", "org.apache.kafka.common.security.%s required username=\"%s\" password=\"%s\";"
           .formatted(module, ENVIRONMENT.get("SASL_USER"), ENVIRONMENT.get("SASL_PASSWORD")));
     }
     return settings;
+  }
+
+  private static String readNamedFile(String variable) {
+    try {
+      return Files.readString(Path.of(ENVIRONMENT.get(variable)));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   private static void produceRecords() throws IOException {

@@ -32,6 +32,19 @@ def get_connection_settings() -> Settings:
             "sasl.username": os.environ["SASL_USER"],
             "sasl.password": os.environ["SASL_PASSWORD"],
         }
+    if "CERTIFICATE_FILE" in os.environ:
+        settings |= {
+            "security.protocol": "SSL",
+            "ssl.certificate.location": os.environ["CERTIFICATE_FILE"],
+            "ssl.key.location": os.environ["KEY_FILE"],
+        }
+    if "TOKEN_URL" in os.environ:
+        settings |= {
+            "sasl.oauthbearer.method": "oidc",
+            "sasl.oauthbearer.token.endpoint.url": os.environ["TOKEN_URL"],
+            "sasl.oauthbearer.client.id": os.environ["SASL_USER"],
+            "sasl.oauthbearer.client.secret": os.environ["SASL_PASSWORD"],
+        }
     return settings
 
 
