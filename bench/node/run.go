@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// rampTime lets the queues of a run fill before its measurement starts.
-	rampTime             = 200 * time.Millisecond
+	// minRampTime lets the queues of a run fill before its measurement starts.
+	minRampTime          = 200 * time.Millisecond
 	progressPollInterval = 5 * time.Millisecond
 	// partitionsPerReplayReader spreads the final read over several connections.
 	partitionsPerReplayReader = 8
@@ -62,7 +63,7 @@ func measureWorkload(ctx context.Context, s *servers, load workload, o *options)
 		if err != nil {
 			return result{}, fmt.Errorf("warm up: %w", err)
 		}
-		remainingTime -= rampTime + warmUp.elapsedTime
+		remainingTime -= minRampTime + warmUp.elapsedTime
 	}
 	return (&run{servers: s, options: o, load: load}).execute(ctx)
 }
@@ -148,11 +149,15 @@ func (r *run) connectClients(ctx context.Context, t *topic) error {
 			producers = append(producers, p)
 		}
 		for range r.options.readerCount {
-			tailing, err := newReader(ctx, t, address, partitions, &r.progress)
-			if err != nil {
-				return err
+			shuffled := slices.Clone(partitions)
+			rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+			for assigned := range slices.Chunk(shuffled, cmp.Or(r.load.partitionsPerReader, len(shuffled))) {
+				tailing, err := newReader(ctx, t, address, assigned, &r.progress)
+				if err != nil {
+					return err
+				}
+				readers = append(readers, tailing)
 			}
-			readers = append(readers, tailing)
 		}
 	}
 	r.producers, r.readers = append(r.producers, producers), append(r.readers, readers)
@@ -160,7 +165,7 @@ func (r *run) connectClients(ctx context.Context, t *topic) error {
 }
 
 func (r *run) measureLoad(ctx context.Context) (result, error) {
-	wakeup.Sleep(ctx, min(rampTime, r.options.duration))
+	wakeup.Sleep(ctx, min(cmp.Or(r.load.rampTime, minRampTime), r.options.duration))
 	meter, err := startMeter(ctx, r.servers, r.options, r.load.name, &r.progress)
 	if err != nil {
 		return result{}, err
