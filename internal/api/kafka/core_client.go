@@ -44,7 +44,20 @@ func (c *coreClient) proposeToLeaders(ctx context.Context, caller *eventloop.Cor
 	return awaitCore(ctx, caller, func(done func()) { c.router.Propose(proposals, timeout, done) })
 }
 
+// confirmReads spares the core loop where it can, if that is too busy to run caller.
 func (c *coreClient) confirmReads(ctx context.Context, caller *eventloop.Coroutine, reads []replica.Read, timeout time.Duration) error {
+	if !caller.IsOnMain() {
+		isDone, wait := c.replicas.TryConfirmReads(reads)
+		if wait != nil {
+			if err := awaitCore(ctx, caller, func(done func()) { c.replicas.AwaitProbes(wait, done) }); err != nil {
+				return err
+			}
+			isDone, _ = c.replicas.TryConfirmReads(reads)
+		}
+		if isDone {
+			return nil
+		}
+	}
 	return awaitCore(ctx, caller, func(done func()) { c.replicas.ConfirmReads(reads, timeout, done) })
 }
 
@@ -80,22 +93,24 @@ type readWatch struct {
 	caller       *eventloop.Coroutine
 	coreLoop     sched.Queue
 	isOnCoreLoop bool // of caller
-	// local is nil until the core has started the watch, and has finished with its reads.
-	local         atomic.Pointer[replica.Watch]
-	stopForwarded func() // only the core uses it
+	local        *replica.Watch
+	// isForwarding means that the core uses the forwarded reads until it sets hasStartedForwarding. Only the core uses stopForwarded.
+	isForwarding  bool
+	stopForwarded func()
 
-	hasLocalChange, hasForwardedChange atomic.Bool
+	hasStartedForwarding, hasLocalChange, hasForwardedChange atomic.Bool
 }
 
-// watchReads does not wait. The caller must not change the reads until stop has returned.
+// watchReads does not wait. The caller must not change forwardedReads until stop has returned.
 func (c *coreClient) watchReads(caller *eventloop.Coroutine, reads []replica.Read, forwardedReads []forward.Read) *readWatch {
-	w := &readWatch{caller: caller, coreLoop: c.loop, isOnCoreLoop: caller.IsOnMain()}
-	caller.RunOnMain(func() {
-		if len(forwardedReads) > 0 {
+	w := &readWatch{caller: caller, coreLoop: c.loop, isOnCoreLoop: caller.IsOnMain(), isForwarding: len(forwardedReads) > 0}
+	if w.isForwarding {
+		caller.RunOnMain(func() {
 			w.stopForwarded = c.router.Watch(forwardedReads, func() { w.recordChange(&w.hasForwardedChange) })
-		}
-		w.local.Store(c.replicas.Watch(reads, func() { w.recordChange(&w.hasLocalChange) }))
-	})
+			w.hasStartedForwarding.Store(true)
+		})
+	}
+	w.local = c.replicas.Watch(reads, func() { w.recordChange(&w.hasLocalChange) })
 	return w
 }
 
@@ -116,24 +131,20 @@ func (w *readWatch) takeLocalChange() bool { return w.hasLocalChange.Swap(false)
 
 // needsConfirmation reports whether anything but an entry of a local group may have happened.
 func (w *readWatch) needsConfirmation() bool {
-	local := w.local.Load()
-	return w.hasForwardedChange.Load() || local == nil || local.HasLostLeadership()
+	return w.hasForwardedChange.Load() || w.local.HasLostLeadership()
 }
 
 func (w *readWatch) stop() {
-	stopOnCore := func() {
-		if w.local.Load().Stop(); w.stopForwarded != nil {
+	switch w.local.Stop(); {
+	case !w.isForwarding:
+	case w.hasStartedForwarding.Load():
+		w.caller.RunOnMain(w.stopForwarded)
+	default:
+		_ = awaitCore(context.Background(), w.caller, func(done func()) { // has no error without an end of the context
 			w.stopForwarded()
-		}
+			done()
+		})
 	}
-	if w.local.Load() != nil {
-		w.caller.RunOnMain(stopOnCore)
-		return
-	}
-	_ = awaitCore(context.Background(), w.caller, func(done func()) { // has no error without an end of the context
-		stopOnCore()
-		done()
-	})
 }
 
 func (c *coreClient) executeGroupRequest(ctx context.Context, request coordinator.Request) (coordinator.Response, error) {

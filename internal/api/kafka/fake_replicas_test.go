@@ -143,7 +143,7 @@ func (r *fakeReplicas) ConfirmReads(reads []replica.Read, timeout time.Duration,
 func (r *fakeReplicas) WatchQuorum(read replica.Read, listener replica.QuorumListener) (quorumDigest uint64) {
 	group := r.getGroup(read.GroupID)
 	group.listeners = append(group.listeners, listener)
-	r.Watch([]replica.Read{read}, func() {
+	r.addWatch([]replica.Read{read}, func() {
 		if slices.Contains(group.listeners, listener) {
 			listener.HandleChange(group.leader != read.Leader)
 		}
@@ -157,7 +157,17 @@ func (r *fakeReplicas) StopWatchingQuorum(groupID identity.GroupID, listener rep
 	group.listeners = slices.DeleteFunc(group.listeners, func(other replica.QuorumListener) bool { return other == listener })
 }
 
+func (*fakeReplicas) TryConfirmReads([]replica.Read) (bool, *replica.ProbeWait) { return false, nil }
+
+func (*fakeReplicas) AwaitProbes(_ *replica.ProbeWait, done func()) { done() }
+
 func (r *fakeReplicas) Watch(reads []replica.Read, notify func()) *replica.Watch {
+	reads = slices.Clone(reads)
+	r.loop.Post(func() { r.addWatch(reads, notify) })
+	return new(replica.Watch)
+}
+
+func (r *fakeReplicas) addWatch(reads []replica.Read, notify func()) {
 	r.watchCount++
 	for _, read := range reads {
 		group := r.getGroup(read.GroupID)
@@ -166,7 +176,6 @@ func (r *fakeReplicas) Watch(reads []replica.Read, notify func()) *replica.Watch
 			notify()
 		}
 	}
-	return new(replica.Watch)
 }
 
 func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {

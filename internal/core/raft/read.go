@@ -1,13 +1,7 @@
 package raft
 
 import (
-	"encoding/binary"
-	"math"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/churnlog/churnlog/internal/base/codec"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 )
@@ -58,31 +52,9 @@ func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
 	}) == 1
 }
 
-// GetReadQuorumDigest summarizes everything that HasReadQuorum depends on, except its argument. So groups with equal
-// digests have equal results. It is 0 unless the group is serving.
-func (g *Group) GetReadQuorumDigest() (digest uint64) {
-	if !g.IsServing() {
-		return 0
-	}
-	configuration := g.getConfiguration()
-	for half, voters := range [][]identity.Member{configuration.Voters, configuration.OutgoingVoters} {
-		for _, voter := range voters {
-			hasResponded, proof := true, g.getOwnProof()
-			if voter.ReplicaID != g.config.Self.ReplicaID {
-				f := g.leadership.findFollower(voter.ReplicaID)
-				hasResponded, proof = f.hasResponded, f.proof
-			}
-			encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 11), uint64(voter.NodeID))
-			digest += xxhash.Sum64(codec.AppendBool(append(encoded, byte(half), byte(proof)), hasResponded))
-		}
-	}
-	return digest
-}
-
-// computeReadRound returns the highest round that a quorum has confirmed. A round may be
-// older than the process of a recovering voter, so only a majority confirms it.
+// computeReadRound returns the highest round that a quorum has confirmed.
 func (g *Group) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
-	return computeQuorumValue(g.getConfiguration(), math.MaxUint64, func(replicaID identity.ReplicaID) (uint64, diskProof) {
+	return computeQuorumValue(g.getConfiguration(), minRecoveringReadRound, func(replicaID identity.ReplicaID) (uint64, diskProof) {
 		if replicaID == g.config.Self.ReplicaID {
 			return leaderRound, g.getOwnProof()
 		}

@@ -35,14 +35,14 @@ func (s *simulation) startLongPoll(random *rand.Rand) {
 			}
 		}
 		timeout := chooseOne(random, requestTimeouts...)
-		p.Host.ConfirmReads(reads, timeout, func() {
+		s.confirmReads(p, reads, timeout, func() {
 			if len(reads) == 0 || reads[0].PendingRound == 0 {
 				checkReads()
 				return
 			}
 			awaitChange(p, reads, drawDuration(random, maxLongPollWait), func() {
 				s.addCount(countDeferredRead)
-				p.Host.ConfirmReads(reads, timeout, checkReads)
+				s.confirmReads(p, reads, timeout, checkReads)
 			})
 		})
 	})

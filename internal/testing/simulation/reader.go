@@ -60,12 +60,35 @@ func (s *simulation) readPartitions() {
 		for index, groupID := range groupIDs {
 			reads[index].GroupID, minIndexes[index] = groupID, s.histories[groupID].getLastIndex()
 		}
-		p.Host.ConfirmReads(reads, chooseOne(s.random, requestTimeouts...), func() {
+		s.confirmReads(p, reads, chooseOne(s.random, requestTimeouts...), func() {
 			for index := range reads {
 				s.checkRead(&reads[index], minIndexes[index])
 			}
 		})
 	})
+}
+
+var countSharedRead = newCounter("path.read_confirmed_off_the_loop")
+
+// confirmReads calls the host as a connection does: in even milliseconds one on the core loop, and in odd ones one on an I/O loop.
+func (s *simulation) confirmReads(p *process, reads []replica.Read, timeout time.Duration, done func()) {
+	if p.loop.Now().UnixMilli()%2 == 0 {
+		p.Host.ConfirmReads(reads, timeout, done)
+		return
+	}
+	finish := func(isDone bool, _ *replica.ProbeWait) {
+		if !isDone {
+			p.Host.ConfirmReads(reads, timeout, done)
+			return
+		}
+		s.addCount(countSharedRead)
+		done()
+	}
+	if isDone, wait := p.Host.TryConfirmReads(reads); wait == nil {
+		finish(isDone, nil)
+	} else {
+		p.postTask(func() { p.Host.AwaitProbes(wait, func() { p.postTask(func() { finish(p.Host.TryConfirmReads(reads)) }) }) })
+	}
 }
 
 func (s *simulation) readView() {

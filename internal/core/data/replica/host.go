@@ -127,12 +127,14 @@ type Host struct {
 	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
 	callbacks []func()
 
-	timers      timerHeap
-	prober      *readProber
-	tail        tail
-	admission   admission.Queue
-	maintenance maintenancePasses
-	stalls      *stall.Balancer
+	timers       timerHeap
+	prober       *readProber
+	sharedProber sharedProber
+	readTable    readTable
+	tail         tail
+	admission    admission.Queue
+	maintenance  maintenancePasses
+	stalls       *stall.Balancer
 
 	spaceReservation spaceReservation
 
@@ -165,6 +167,7 @@ func NewHost(config Config) *Host {
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
 	host.prober = &readProber{host: host}
+	host.sharedProber.prober, host.sharedProber.quorums = host.prober, map[uint64]*sharedQuorum{}
 	host.stalls = newStallBalancer(host)
 	host.maintenance.timer = sched.RepeatAligned(config.Loop, maintenanceInterval, host.runMaintenance)
 	config.Transport.SetReceiver(host)
@@ -181,6 +184,7 @@ func (h *Host) Close() {
 	h.stalls.Close()
 	h.wakeUp.Set(time.Time{})
 	h.prober.close()
+	h.sharedProber.close(h.deferCallback)
 	for _, r := range h.sortedReplicas {
 		r.close()
 	}
@@ -191,6 +195,7 @@ func (h *Host) Close() {
 func (h *Host) runIteration() {
 	now := h.config.Loop.Now()
 	reconciliationDeadline := h.advanceReconciliation(now)
+	h.sharedProber.takeRequests()
 	h.timers.expireTimers(now)
 	h.resumeReplays(now)
 	h.processReadyReplicas(now) // first, because their commits can finish a batch
@@ -198,6 +203,7 @@ func (h *Host) runIteration() {
 	h.processReadyReplicas(now)
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
+	probeDeadline = sched.GetEarlier(probeDeadline, h.sharedProber.advance(now, hasStartedBatch, h.deferCallback))
 	h.wakeUp.Set(sched.GetEarlier(sched.GetEarlier(h.timers.getDeadline(), reconciliationDeadline), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
 	h.announceDiskLevel()
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets

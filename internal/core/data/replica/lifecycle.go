@@ -59,6 +59,8 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
 	r.storage = replicaStorage
 	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
+	r.published.machine = r.machine
+	h.readTable.addState(assignment.GroupID, &r.published)
 	r.prefetcher, _ = r.machine.(statemachine.Prefetcher)
 	r.tasks = h.newLeaderTasks(assignment, r.machine)
 	var hasLazyFollowers func() bool
@@ -129,6 +131,7 @@ func (r *replica) restoreMachine(index raft.Index, state []byte) error {
 		return fmt.Errorf("restore group %d at index %d: %w", r.assignment.GroupID, index, err)
 	}
 	r.appliedIndex, r.sizeBytes, r.isSealed = index, r.machine.SizeBytes(), r.machine.IsSealed()
+	r.published.publishAppliedIndex(index)
 	return nil
 }
 
@@ -160,7 +163,8 @@ func (r *replica) close() {
 	delete(r.host.replicas, r.assignment.GroupID)
 	r.host.timers.cancel(r)
 	r.abandonRequests(errcode.ErrNotLeader)
-	r.watches.endAll()
+	r.publishQuorum(0)
+	r.host.readTable.removeState(r.assignment.GroupID)
 	r.tasks.endLeadership()
 	r.cancelCatchUp()
 	r.setObservation(observation{})

@@ -49,7 +49,8 @@ func (r *replica) observeGroup(now time.Time) {
 		configuration:          r.group.GetConfiguration(),
 		committedConfiguration: r.group.GetCommittedConfiguration(),
 	}
-	if !current.equal(&r.observed) {
+	hasChanged := !current.equal(&r.observed)
+	if hasChanged {
 		hasLeaderChanged := current.leader != r.observed.leader
 		hasStartedServing := current.isServing && (hasLeaderChanged || !r.observed.isServing)
 		r.setObservation(current)
@@ -59,15 +60,30 @@ func (r *replica) observeGroup(now time.Time) {
 				r.changeBudget.RecordChange(now)
 			}
 			r.reads.forgetRounds()
-			r.watches.endAll()
+			r.watches.setQuorumDigest(0)
 			r.tasks.endLeadership()
 		}
 		if hasStartedServing {
 			r.startServing(now)
 		}
 	}
-	r.watches.checkQuorum(r.group)
+	if quorumDigest := r.group.GetReadQuorumDigest(); hasChanged || quorumDigest != r.watches.quorumDigest {
+		r.publishQuorum(quorumDigest)
+	}
 	r.updateHoldDeadline(now)
+}
+
+// publishQuorum gives readers the observed leader and the read quorum with quorumDigest, which is 0 for none.
+func (r *replica) publishQuorum(quorumDigest uint64) {
+	r.watches.setQuorumDigest(quorumDigest)
+	var quorum *sharedQuorum
+	if quorumDigest != 0 && !r.observed.isSealed {
+		quorum = r.host.sharedProber.joinQuorum(quorumDigest, r.group)
+	}
+	if previous := r.published.quorum; previous != nil {
+		r.host.sharedProber.leaveQuorum(previous)
+	}
+	r.published.publishLeadership(r.observed.leader, quorum)
 }
 
 // setObservation replaces r.observed and everything that is derived from it.

@@ -114,7 +114,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 	}
 	p.declinesLeadership, p.stallReport = false, nil
 	p.abandonProbes()
-	h.prober.hasChanged = true
+	h.prober.hasChanged, h.sharedProber.hasChanged = true, true
 	now := h.config.Loop.Now()
 	for _, r := range p.replicas {
 		notify(r.group, nodeID, now)

@@ -102,7 +102,7 @@ func (h *Host) DeferReads(reads []Read) ReadRound {
 	return round
 }
 
-// recordLog is a machine whose readers can wait at its end.
+// recordLog is a machine whose readers can wait at its end. GetEndOffset is safe for concurrent use.
 type recordLog interface{ GetEndOffset() int64 }
 
 // needsConfirmationNow is false for a long poll at the end of an idle group.
@@ -111,8 +111,12 @@ func (h *Host) needsConfirmationNow(read Read) bool {
 	if !read.IsLongPoll || r == nil || !r.canServe() || r.observed.isSealed || r.hasRequests() {
 		return true
 	}
-	log, isLog := r.machine.(recordLog)
-	return !isLog || log.GetEndOffset() != read.Offset
+	return !isAtEnd(r.machine, read.Offset)
+}
+
+func isAtEnd(machine statemachine.Machine, offset int64) bool {
+	log, isLog := machine.(recordLog)
+	return isLog && log.GetEndOffset() == offset
 }
 
 // getReadDeadline returns the deadline of a read, or an earlier time that is still to come.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
@@ -35,6 +36,8 @@ type readProber struct {
 	// lastRound is the number that probes have now. A read needs a round that starts after its arrival.
 	lastRound, requestedRound ReadRound
 	lastAttemptAt             time.Time
+	// publishedRound is lastRound for other goroutines.
+	publishedRound atomic.Uint64
 	// hasChanged means that a call, a probeState or the observation of a replica changed since finishDecidedCalls.
 	hasChanged bool
 	// framePeerIDs are the nodes to which this iteration has sent entries, and that lack a probe for requestedRound.
@@ -67,6 +70,30 @@ type probeState struct {
 // abandonProbes stops waiting for responses.
 func (s *probeState) abandonProbes() { s.answeredRound = s.probedRound }
 
+// getPossibleRound returns the highest round that the peer has confirmed, or still may.
+func (s probeState) getPossibleRound() ReadRound {
+	if s.answeredRound < s.probedRound {
+		return s.probedRound
+	}
+	return s.confirmedRound
+}
+
+func (p *readProber) getProbeState(nodeID identity.NodeID) probeState {
+	if state := p.host.peers[nodeID]; state != nil {
+		return state.probeState
+	}
+	return probeState{}
+}
+
+// startRound precedes the first probe of a round.
+func (p *readProber) startRound() {
+	p.lastRound++
+	p.publishedRound.Store(uint64(p.lastRound))
+}
+
+// getNextRound returns the round that a read which arrives now needs. It is safe for concurrent use.
+func (p *readProber) getNextRound() ReadRound { return ReadRound(p.publishedRound.Load() + 1) }
+
 // requestRound returns the round that a read which arrives now needs.
 func (p *readProber) requestRound() ReadRound {
 	p.requestedRound = p.lastRound + 1
@@ -82,6 +109,7 @@ func (p *readProber) add(reads []Read, parent *request) {
 		}
 		pending.round, isUrgent = max(pending.round, read.PendingRound), isUrgent || read.IsUrgent
 	}
+	p.requestedRound = max(p.requestedRound, pending.round) // it may be from TryConfirmReads
 	p.calls, p.hasChanged = append(p.calls, pending), p.hasChanged || pending.round <= p.lastRound
 	if isUrgent {
 		// These probes precede the entries of the next iteration, so their responses wait for no disk.
@@ -135,7 +163,7 @@ func (p *readProber) probeWithEntries() {
 	if len(p.framePeerIDs) == 0 {
 		return
 	}
-	p.lastRound++
+	p.startRound()
 	for _, nodeID := range p.framePeerIDs {
 		p.probePeer(nodeID, true)
 	}
@@ -182,7 +210,10 @@ func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads)
 		if pending.probeAt.After(now) || !isSelected(pending) {
 			continue
 		}
-		p.lastRound, p.lastAttemptAt, p.hasChanged = round, now, true
+		if p.lastRound < round {
+			p.startRound()
+		}
+		p.lastAttemptAt, p.hasChanged = now, true
 		pending.attemptCount++
 		pending.probeAt = now.Add(probeRetryInterval)
 		for index := range pending.reads {
@@ -336,7 +367,7 @@ func (h *Host) handleProbeMessage(message *raft.Message, followsEntries bool) {
 		}
 		h.sendProbeMessage(from, &response, followsEntries)
 	case p != nil && round <= p.probedRound:
-		p.answeredRound, h.prober.hasChanged = max(p.answeredRound, round), true
+		p.answeredRound, h.prober.hasChanged, h.sharedProber.hasChanged = max(p.answeredRound, round), true, true
 		if message.Digest == p.ledDigest {
 			p.confirmedRound = max(p.confirmedRound, round)
 		}

@@ -65,6 +65,7 @@ func TestProbesOfDeposedLeaderConfirmNoRead(t *testing.T) {
 			})
 		}
 		require.True(t, f.getStatus(f.leader).IsServing)
+		require.False(t, f.tryConfirmRead(&replica.Read{GroupID: f.groupID}))
 		require.Error(t, f.leader.ConfirmRead(f.groupID).Err)
 		require.GreaterOrEqual(t, responseCount, len(f.followers))
 	})
@@ -94,6 +95,7 @@ func TestProbesOfRestoredFollowersConfirmNoRead(t *testing.T) {
 			f.WaitUntil("the old disk follows the deposed leader", func() bool { return f.getStatus(node).Leader == f.getStatus(f.leader).Leader })
 		}
 		require.True(t, f.getStatus(f.leader).IsServing)
+		require.False(t, f.tryConfirmRead(&replica.Read{GroupID: f.groupID}))
 		require.Error(t, f.leader.ConfirmRead(f.groupID).Err)
 	})
 }
@@ -113,6 +115,7 @@ func TestStaleProbeResponsesConfirmNoRead(t *testing.T) {
 					makeStale(message)
 					return message.Kind == raft.MessageReadProbeResponse
 				})
+				require.False(t, f.tryConfirmRead(&replica.Read{GroupID: f.groupID}))
 				reads, isDone := []replica.Read{{GroupID: f.groupID}}, false
 				f.leader.Host.ConfirmReads(reads, timeout, func() { isDone = true })
 				elapsed := f.WaitUntil("the read times out", func() bool { return isDone })

@@ -53,7 +53,8 @@ type replica struct {
 	requestDeadline time.Time
 	proposals       proposalQueue
 	reads           readQueue
-	watches         watchList
+	watches         listenerList
+	published       readState
 
 	leadership   leadershipTimes
 	changeBudget stall.ChangeBudget
@@ -148,6 +149,7 @@ func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
 	r.host.stats.AppliedEntryCount += uint64(len(entries))
 	r.applySequence = r.host.stats.AppliedEntryCount
 	r.isSealed = r.machine.IsSealed()
+	r.published.publishAppliedIndex(r.appliedIndex)
 	r.watches.notifyAll()
 }
 
