@@ -66,7 +66,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.DurationVar(&o.warmUpTime, "warm-up", time.Second, "unmeasured load before each workload; a JVM needs 20s")
 	flags.Float64Var(&o.maxGigabytes, "max-gb", 16, "stored gigabytes, over all replicas, at which a run ends early")
 	flags.BoolVar(&o.countsSystemCalls, "syscalls", false, "count system calls with perf, which slows them down")
-	flags.StringVar(&o.profileDirectory, "profile-dir", "", "directory for a perf profile of the first node in each workload")
+	flags.StringVar(&o.profileDirectory, "profile-dir", "", "directory for a perf profile of the nodes in each workload")
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
 	}

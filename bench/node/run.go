@@ -165,7 +165,7 @@ func (r *run) connectClients(ctx context.Context, t *topic) error {
 }
 
 func (r *run) measureLoad(ctx context.Context) (result, error) {
-	wakeup.Sleep(ctx, min(cmp.Or(r.load.rampTime, minRampTime), r.options.duration))
+	wakeup.Sleep(ctx, cmp.Or(r.load.rampTime, min(minRampTime, r.options.duration)))
 	meter, err := startMeter(ctx, r.servers, r.options, r.load.name, &r.progress)
 	if err != nil {
 		return result{}, err

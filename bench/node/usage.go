@@ -59,7 +59,7 @@ func startMeter(ctx context.Context, s *servers, o *options, workloadName string
 		err = m.perf.Start()
 	}
 	if o.profileDirectory != "" && err == nil {
-		m.profiler = exec.CommandContext(ctx, "perf", "record", "-g", "-F", "999", "-p", processIDs[0], "-o", filepath.Join(o.profileDirectory, workloadName+".perf"))
+		m.profiler = exec.CommandContext(ctx, "perf", "record", "-g", "-F", "999", "-p", strings.Join(processIDs, ","), "-o", filepath.Join(o.profileDirectory, workloadName+".perf"))
 		err = m.profiler.Start()
 	}
 	err = errors.Join(err, m.readAllocations(ctx, &m.startUsage), m.readTotals(&m.startUsage))

@@ -39,10 +39,10 @@ var workloads = []workload{
 	{name: "batches", partitionCount: 96, connectionCount: 48, batchesPerRequest: 24, recordsPerBatch: 1},
 	{name: "bytes", partitionCount: 96, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 64},
 	{name: "hot", partitionCount: 1, connectionCount: 48, batchesPerRequest: 1, recordsPerBatch: 16},
-	{name: "spread", partitionCount: 4800, connectionCount: 960, batchesPerRequest: 1, recordsPerBatch: 1, partitionsPerConnection: 25, pause: 10 * time.Millisecond, rampTime: 5 * time.Second},
+	{name: "spread", partitionCount: 4800, connectionCount: 960, batchesPerRequest: 1, recordsPerBatch: 1, partitionsPerConnection: 25, pause: 10 * time.Millisecond, rampTime: 8 * time.Second},
 	{
 		name: "dense", partitionCount: 4800, connectionCount: 1920, batchesPerRequest: 1, recordsPerBatch: 1,
-		partitionsPerConnection: 10, partitionsPerReader: 5, pause: 19 * time.Millisecond, rampTime: 5 * time.Second,
+		partitionsPerConnection: 10, partitionsPerReader: 5, pause: 19 * time.Millisecond, rampTime: 8 * time.Second,
 	},
 	{name: "light", partitionCount: 96, connectionCount: 24, batchesPerRequest: 1, recordsPerBatch: 1, pause: 10 * time.Millisecond},
 	{name: "idle", partitionCount: 96},
