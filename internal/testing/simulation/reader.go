@@ -87,7 +87,9 @@ func (s *simulation) confirmReads(p *process, reads []replica.Read, timeout time
 	if isDone, wait := p.Host.TryConfirmReads(reads); wait == nil {
 		finish(isDone, nil)
 	} else {
-		p.postTask(func() { p.Host.AwaitProbes(wait, func() { p.postTask(func() { finish(p.Host.TryConfirmReads(reads)) }) }) })
+		p.postTask(func() {
+			p.Host.AwaitProbes(wait, func() { p.postTask(func() { finish(p.Host.TryConfirmReads(reads)) }) })
+		})
 	}
 }
 
