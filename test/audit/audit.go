@@ -47,7 +47,9 @@ type Config struct {
 	FaultNames []string
 	// HasACLs secures the cluster.
 	HasTransactions, HasACLs bool
-	Log                      io.Writer
+	// HasVolumes adds power losses and full disks, and needs root. HasClockSteps needs the output of build-instrumented.
+	HasVolumes, HasClockSteps bool
+	Log                       io.Writer
 }
 
 // Report is the result of a run.
@@ -154,6 +156,7 @@ func (r *run) runWorkloads(ctx context.Context) error {
 	}
 	r.startProducers(writers)
 	r.startProbes(writers)
+	r.startPipelinedProducers(writers)
 	r.startAdministrators(writers)
 	tails := r.startConsumers(readers, writers)
 	if err := newNemesis(r, enableFeatures).runRounds(ctx); err != nil {
@@ -161,7 +164,10 @@ func (r *run) runWorkloads(ctx context.Context) error {
 	}
 	r.logf("stop the writers")
 	writers.stop()
-	return r.readFinalState(ctx, pipeline, tails)
+	if err := r.readFinalState(ctx, pipeline, tails); err != nil {
+		return err
+	}
+	return r.checkRetentionDeletes(ctx)
 }
 
 func (r *run) checkHistory() (Report, error) {

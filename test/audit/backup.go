@@ -24,7 +24,7 @@ func (n *nemesis) checkBackup(ctx context.Context, label string) error {
 		return err
 	}
 	for _, node := range n.testbed.cluster.Nodes {
-		snapshot := node.DataDirectory + ".snapshot"
+		snapshot := getSnapshotDirectory(node)
 		n.snapshots.Store(node.Name, snapshot)
 		err := n.restartInMaintenance(ctx, node, func() error {
 			return errors.Join(devcluster.ReplaceDirectory(snapshot, node.DataDirectory), os.RemoveAll(filepath.Join(snapshot, "shutdown")))
@@ -64,7 +64,7 @@ func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.D
 	order := n.random.Perm(n.NodeCount)
 	for _, index := range order[lostCount:] {
 		node := fork.Nodes[index]
-		if err := devcluster.ReplaceDirectory(node.DataDirectory, n.testbed.cluster.Nodes[index].DataDirectory+".snapshot"); err != nil {
+		if err := devcluster.ReplaceDirectory(node.DataDirectory, getSnapshotDirectory(n.testbed.cluster.Nodes[index])); err != nil {
 			return err
 		}
 		if _, err := n.testbed.runProgram(ctx, "fork", label, "--data-dir", node.DataDirectory, "--yes"); err != nil {
@@ -87,14 +87,14 @@ func (n *nemesis) checkFork(ctx context.Context, label string, backupTime time.D
 			return err
 		}
 	}
-	// The original deletes objects of this topic that the fork has inherited.
-	if err := n.testbed.runCommandsOn(ctx, fork, "status --wait-for available", "topic delete --yes "+remoteExpiringTopic, "status --wait-healthy"); err != nil {
+	// The original deletes objects of these topics that the fork has inherited.
+	if err := n.testbed.runCommandsOn(ctx, fork, "status --wait-for available", "topic delete --yes "+remoteExpiringTopic, "topic delete --yes "+remoteSizedTopic, "status --wait-healthy"); err != nil {
 		return err
 	}
 	endpoint := n.testbed.endpoint
 	endpoint.Brokers = fork.ListKafkaAddresses()
 	for _, read := range topics {
-		if read.name == remoteExpiringTopic {
+		if read.isRemote && read.isTrimmed {
 			continue
 		}
 		if err := n.readFork(ctx, client.Options{Endpoint: endpoint, Topic: read.name, IsReadCommitted: true}, backupTime); err != nil {

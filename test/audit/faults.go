@@ -24,17 +24,19 @@ type fault struct {
 	inject func(*injection) error
 	// restartsChurned is set if the fault operates the process of the churned node.
 	restartsChurned, losesState bool
+	// isPlanned is set if the manual promises that no client notices the fault.
+	isPlanned, needsVolumes, needsClocks bool
 }
 
 // faultClasses starts with churn, which can reserve its node.
 var faultClasses = [][]fault{
 	{
-		{name: "rebuild", inject: (*injection).rebuildNode, restartsChurned: true},
+		{name: "rebuild", inject: (*injection).rebuildNode, restartsChurned: true, isPlanned: true},
 		{name: "rebuild-dead", inject: (*injection).rebuildDeadNode, restartsChurned: true, losesState: true},
-		{name: "drain", inject: func(i *injection) error { return i.drainNode("--wait") }},
-		{name: "cancel-drain", inject: func(i *injection) error { return i.drainNode("") }},
-		{name: "maintenance", inject: func(i *injection) error { return i.restartInMaintenance(i.ctx, i.churned, nil) }, restartsChurned: true},
-		{name: "change-replicas", inject: (*injection).changeReplicaCount},
+		{name: "drain", inject: func(i *injection) error { return i.drainNode("--wait") }, isPlanned: true},
+		{name: "cancel-drain", inject: func(i *injection) error { return i.drainNode("") }, isPlanned: true},
+		{name: "maintenance", inject: func(i *injection) error { return i.restartInMaintenance(i.ctx, i.churned, nil) }, restartsChurned: true, isPlanned: true},
+		{name: "change-replicas", inject: (*injection).changeReplicaCount, isPlanned: true},
 	},
 	{
 		{name: "kill", inject: func(i *injection) error { return i.restartNodes(i.chooseFew(), killNode) }},
@@ -47,6 +49,9 @@ var faultClasses = [][]fault{
 		{name: "wipe", inject: func(i *injection) error { return i.restartNodes(i.candidates[:1], i.wipeNode) }, losesState: true},
 		{name: "restore", inject: (*injection).restoreNode, losesState: true},
 		{name: "damage", inject: func(i *injection) error { return i.restartNodes(i.candidates[:1], i.damageSegments) }, losesState: true},
+		{name: "power-loss", inject: func(i *injection) error { return i.restartNodes(i.chooseFew(), i.cutPower) }, losesState: true, needsVolumes: true},
+		{name: "power-loss-all", inject: func(i *injection) error { return i.restartNodes(i.candidates, i.cutPower) }, losesState: true, needsVolumes: true},
+		{name: "full-disk", inject: (*injection).fillDisks, needsVolumes: true},
 	},
 	{
 		{name: "isolate", inject: func(i *injection) error { return i.cutNetwork(1, true, proxy.Condition{IsBlocked: true}) }},
@@ -68,6 +73,10 @@ var faultClasses = [][]fault{
 		{name: "burst", inject: (*injection).appendBurst},
 		{name: "disk-limit", inject: (*injection).lowerDiskLimit},
 		{name: "steady-load", inject: func(*injection) error { return nil }},
+	},
+	{
+		{name: "clock-step", inject: (*injection).stepClocks, needsClocks: true},
+		{name: "no-clock-step", inject: func(*injection) error { return nil }, needsClocks: true},
 	},
 }
 
@@ -154,7 +163,7 @@ func (i *injection) wipeNode(node *devcluster.Node) error {
 // restoreNode starts a node on the copy of its disk from a backup, or else from before the fault.
 func (i *injection) restoreNode() error {
 	node := i.candidates[0]
-	snapshot, exists := i.snapshots.LoadOrStore(node.Name, node.DataDirectory+".snapshot")
+	snapshot, exists := i.snapshots.LoadOrStore(node.Name, getSnapshotDirectory(node))
 	if !exists {
 		err := i.restartNodes(i.candidates[:1], func(*devcluster.Node) error {
 			node.Kill()

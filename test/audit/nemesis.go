@@ -18,6 +18,9 @@ import (
 // verifyInterval is the number of rounds after which replicas are compared.
 const verifyInterval = 3
 
+// One in plannedInterval rounds has only planned changes.
+const plannedInterval = 5
+
 // nemesis injects the faults of a run.
 type nemesis struct {
 	*run
@@ -27,6 +30,7 @@ type nemesis struct {
 	snapshots sync.Map
 	// hasUnverifiedDamage is set until `verify` has found the damaged files, which starts their repair.
 	hasUnverifiedDamage atomic.Bool
+	wrongClockCount     int
 }
 
 // injection is one execution of a fault.
@@ -52,7 +56,7 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 			wakeup.Sleep(ctx, history.RevocationTimeout)
 		}
 		addEvent(n.recorder, "rounds", &n.history.Connected, n.endInterval(start))
-		err := n.injectFaults(ctx)
+		err := n.injectFaults(ctx, round%plannedInterval == 0)
 		if err == nil && len(upgradeSteps) > 0 {
 			err, upgradeSteps = upgradeSteps[0](ctx), upgradeSteps[1:]
 		}
@@ -61,6 +65,9 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 		}
 		if err == nil {
 			err = n.testbed.runCommands(ctx, "status --wait-healthy")
+		}
+		if err == nil && n.HasClockSteps {
+			err = n.checkClockWarnings(ctx)
 		}
 		isDamaged := n.hasUnverifiedDamage.Swap(false)
 		if err == nil && isDamaged {
@@ -82,7 +89,10 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 }
 
 // injectFaults runs one fault of each class concurrently. At most one of them makes a replica lose its state or its proof of it.
-func (n *nemesis) injectFaults(ctx context.Context) error {
+func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
+	if isPlanned {
+		defer n.startDefaultProducer(ctx)()
+	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
 	n.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	base, losesState := injection{nemesis: n, ctx: ctx, churned: nodes[len(nodes)-1], candidates: nodes}, false
@@ -90,7 +100,8 @@ func (n *nemesis) injectFaults(ctx context.Context) error {
 	var injections sync.WaitGroup
 	for index, class := range faultClasses {
 		class = slices.DeleteFunc(slices.Clone(class), func(f fault) bool {
-			return f.losesState && losesState || n.FaultNames != nil && !slices.Contains(n.FaultNames, f.name)
+			return isPlanned && !f.isPlanned || f.needsVolumes && !n.HasVolumes || f.needsClocks && !n.HasClockSteps ||
+				f.losesState && losesState || n.FaultNames != nil && !slices.Contains(n.FaultNames, f.name)
 		})
 		if len(class) == 0 {
 			continue

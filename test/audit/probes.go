@@ -34,7 +34,7 @@ func (r *run) startProbes(writers *workers) {
 		r.startProber(writers, r.testbed.endpoint, index%2 == 0, 60*time.Millisecond, func(p *prober) {
 			p.nodeIndex = index / 2
 			// Each probe records its outcome.
-			switch partition := chooseAnyPartition(); rand.IntN(6) {
+			switch partition := choosePartition(chooseOne(topics).name); rand.IntN(6) {
 			case 0:
 				_ = p.appendRecord(partition)
 			case 1, 2:
@@ -64,9 +64,15 @@ func newProduceRequest(record client.Record, batch kmsg.RecordBatch) *kmsg.Produ
 	}}}
 }
 
+func (r *run) newUnsequencedRequest(partition history.Partition) (*kmsg.ProduceRequest, history.Append) {
+	record, event := r.newRecord(partition)
+	request := newProduceRequest(record, kmsg.RecordBatch{ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1})
+	event.Bytes = int64(len(request.Topics[0].Partitions[0].Records))
+	return request, event
+}
+
 func (p *prober) appendRecord(partition history.Partition) error {
-	record, event := p.run.newRecord(partition)
-	return p.sendProduce(newProduceRequest(record, kmsg.RecordBatch{ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1}), event)
+	return p.sendProduce(p.run.newUnsequencedRequest(partition))
 }
 
 func (p *prober) sendProduce(request *kmsg.ProduceRequest, event history.Append) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 	"github.com/churnlog/churnlog/test/audit/client"
 	"github.com/churnlog/churnlog/test/audit/store"
+	"github.com/churnlog/churnlog/test/audit/volume"
 )
 
 // clientEndpoint stands for the client libraries in the proxy network. A node's endpoint is its index.
@@ -34,6 +35,7 @@ type testbed struct {
 	// endpoint has the Kafka proxies, and on a secured cluster the login of an admin.
 	endpoint   client.Endpoint
 	secretFile string
+	volumes    []volume.Volume
 }
 
 // start returns once the cluster is healthy. The caller must call close, also after an error.
@@ -54,7 +56,10 @@ func (t *testbed) start(ctx context.Context, config Config) (err error) {
 	for index, node := range nodes {
 		kafkaAddress, kafkaErr := t.network.AddProxy(index, node.KafkaAddress, func(io.Reader) (int, error) { return clientEndpoint, nil })
 		node.PeerProxyAddress, err = t.network.AddOpaqueProxy(index, node.PeerAddress, func(port int) (int, error) { return findDialer(nodes, node, port) })
-		if err := errors.Join(kafkaErr, err, t.installBinary(node, index, cmp.Or(config.PreviousBinaryPath, config.BinaryPath))); err != nil {
+		if config.HasVolumes {
+			err = errors.Join(err, t.createVolume(node))
+		}
+		if err := errors.Join(kafkaErr, err, t.setClockShift(index, 0), t.installBinary(node, index, cmp.Or(config.PreviousBinaryPath, config.BinaryPath))); err != nil {
 			return err
 		}
 		node.ServeArguments, t.endpoint.Brokers = []string{"--kafka-advertise", kafkaAddress}, append(t.endpoint.Brokers, kafkaAddress)
@@ -101,8 +106,8 @@ func (t *testbed) installBinary(node *devcluster.Node, index int, binaryPath str
 	if _, err := os.Stat(node.BinaryPath); err == nil {
 		return nil
 	}
-	script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=%d CHURNLOG_REMOTE_CREDENTIALS_FILE='%s' exec '%s' \"$@\"\n",
-		processorCounts[index%len(processorCounts)], t.getPath("credentials"), binaryPath)
+	script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=%d GORACE=halt_on_error=1 AUDIT_CLOCK_FILE='%s' CHURNLOG_REMOTE_CREDENTIALS_FILE='%s' exec '%s' \"$@\"\n",
+		processorCounts[index%len(processorCounts)], t.getClockPath(index), t.getPath("credentials"), binaryPath)
 	// A file that this process had open for writing could still be open in a concurrent child, and then not be executed.
 	command := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, node.BinaryPath)
 	command.Stdin = strings.NewReader(script)
@@ -157,5 +162,8 @@ func (t *testbed) close() {
 	}
 	t.network.Close()
 	t.store.Close()
-	t.cluster = nil
+	for _, mounted := range t.volumes {
+		_ = callWithTimeout(mounted.Unmount) // otherwise the deletion of the output directory reports it
+	}
+	t.cluster, t.volumes = nil, nil
 }

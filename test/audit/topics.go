@@ -1,10 +1,12 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,6 +22,8 @@ const (
 	wideTopic, widePartitionCount = "wide", 140
 	minReplicaCount               = 3
 	remoteExpiringTopic           = "remote-expiring"
+	remoteSizedTopic              = "remote-sized"
+	segmentBytes                  = 16 << 10
 	tombstoneTime                 = 10 * time.Second
 	retentionTime                 = 8 * time.Second
 	// outputTopic gets only the records of the pipeline, which reads inputTopic.
@@ -30,13 +34,15 @@ const (
 type topic struct {
 	name                string
 	isRemote, isTrimmed bool
-	// policies replace each other at random.
+	// policies replace each other at random. With isTrimmed, the last one has a retention limit.
 	policies []history.Policy
 }
 
 var (
 	compactingPolicy = history.Policy{TombstoneTime: tombstoneTime}
 	expiringPolicy   = history.Policy{RetentionTime: retentionTime}
+
+	sizePolicies = []history.Policy{{}, {RetentionBytes: 200 << 10}, {RetentionBytes: 50 << 10}}
 
 	topics = []topic{
 		{name: inputTopic},
@@ -46,7 +52,11 @@ var (
 		{name: wideTopic, isTrimmed: true, policies: []history.Policy{{}, compactingPolicy, expiringPolicy}},
 		{name: "compacted", policies: []history.Policy{compactingPolicy}},
 		{name: "switching", isTrimmed: true, policies: []history.Policy{{}, compactingPolicy, {RetentionTime: 2 * retentionTime, TombstoneTime: tombstoneTime}}},
+		{name: "sized", isTrimmed: true, policies: sizePolicies},
+		{name: remoteSizedTopic, isRemote: true, isTrimmed: true, policies: sizePolicies},
 	}
+	// sizedTopics get only batches whose size the audit knows, except for their last records.
+	unsizedTopics, sizedTopics = topics[:len(topics)-2], topics[len(topics)-2:]
 )
 
 func getPartitionCount(topicName string) int32 {
@@ -60,7 +70,9 @@ func choosePartition(topicName string) history.Partition {
 	return history.Partition{Topic: topicName, Index: rand.Int32N(getPartitionCount(topicName))}
 }
 
-func chooseAnyPartition() history.Partition { return choosePartition(chooseOne(topics).name) }
+func chooseAnyPartition() history.Partition { return choosePartition(chooseOne(unsizedTopics).name) }
+
+func chooseSizedPartition() history.Partition { return choosePartition(chooseOne(sizedTopics).name) }
 
 func (r *run) createTopics(ctx context.Context) error {
 	for _, created := range append([]topic{{name: outputTopic}}, topics...) {
@@ -75,7 +87,7 @@ func (r *run) createTopics(ctx context.Context) error {
 func (r *run) enableStorageFeatures(ctx context.Context) error {
 	commands := []string{fmt.Sprintf("remote-storage set s3://%s/logs --region local --endpoint %s --deletion-delay 10s", store.Bucket, r.testbed.store.URL)}
 	for _, altered := range topics {
-		flags := fmt.Sprintf("--segment-bytes 16KiB --max-compaction-lag 2s --delete-retention-time %v", tombstoneTime)
+		flags := fmt.Sprintf("--segment-bytes %d --max-compaction-lag 2s --delete-retention-time %v", segmentBytes, tombstoneTime)
 		if altered.isRemote {
 			flags = "--segment-bytes 2KiB --remote-storage --local-retention-time 500ms"
 		}
@@ -125,9 +137,11 @@ func (p *prober) setPolicy(topicName string, policy history.Policy, timeout time
 		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topicName,
 		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{
 			{Name: "retention.ms", Value: new(fmt.Sprint(retentionMillis))}, {Name: "cleanup.policy", Value: &cleanupPolicy},
+			{Name: "retention.bytes", Value: new(fmt.Sprint(cmp.Or(policy.RetentionBytes, -1)))},
 		},
 	}}}
-	if resource := &request.Resources[0]; p.run.isFinalized.Load() {
+	isSized := slices.ContainsFunc(sizedTopics, func(sized topic) bool { return sized.name == topicName })
+	if resource := &request.Resources[0]; p.run.isFinalized.Load() && !isSized {
 		codec := chooseOne([]string{"producer", "producer", "uncompressed", "gzip", "zstd"}) // a retry can then meet another codec
 		resource.Configs = append(resource.Configs, kmsg.IncrementalAlterConfigsRequestResourceConfig{Name: "compression.type", Value: &codec})
 	}
@@ -138,7 +152,7 @@ func (p *prober) setPolicy(topicName string, policy history.Policy, timeout time
 	return err
 }
 
-// endRetention returns once no topic has a retention time.
+// endRetention returns once no topic has a retention limit.
 func (r *run) endRetention(ctx context.Context) (err error) {
 	p := r.newProber(r.testbed.endpoint, false)
 	defer p.close()

@@ -45,9 +45,11 @@ type Options struct {
 	PartitionCount  int
 	Group           string
 	IsReadCommitted bool
+	// IsUnsequenced turns idempotence off, and spreads each Send over time. Only librdkafka supports it.
+	IsUnsequenced bool
 }
 
-// Session is one idempotent producer, one consumer, or both. Its calls must not overlap.
+// Session is one producer, one consumer, or both. Its calls must not overlap.
 type Session interface {
 	// Send sends all records without waiting in between, and returns a Result for each.
 	Send(ctx context.Context, records []Record) []Result
@@ -81,8 +83,13 @@ func (e Endpoint) listOptions() ([]kgo.Opt, error) {
 	if e.CAFile == "" {
 		return options, nil
 	}
+	config, err := e.newTLSConfig()
+	return append(options, kgo.DialTLSConfig(config), kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism())), err
+}
+
+func (e Endpoint) newTLSConfig() (*tls.Config, error) {
 	certificates, err := os.ReadFile(e.CAFile)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificates)
-	return append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism())), err
+	return &tls.Config{RootCAs: roots}, err
 }

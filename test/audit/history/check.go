@@ -38,6 +38,8 @@ type entry struct {
 	offset int64
 	// knownTime is when a client first learned offset.
 	knownTime time.Duration
+	// endPosition is an upper bound of the bytes up to its end. The difference of two bounds the bytes between them.
+	endPosition int64
 }
 
 type keyInPartition struct {
@@ -145,7 +147,7 @@ func (c *checker) checkOrder() {
 			if latest == nil || e.Start > latest.Start {
 				latest = e
 			}
-			if e.Outcome != Succeeded {
+			if e.Outcome != Succeeded && !e.IsPipelined {
 				continue
 			}
 			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID {

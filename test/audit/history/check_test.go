@@ -50,7 +50,24 @@ func omitOffsets(offsets ...int64) change {
 
 func addPolicy(seconds float64, outcome Outcome, retentionTime, tombstoneTime time.Duration) change {
 	return func(h *History) {
-		h.Policies = append(h.Policies, Policy{newInterval(seconds, seconds+0.1), events.Topic, retentionTime, tombstoneTime, outcome})
+		h.Policies = append(h.Policies, Policy{newInterval(seconds, seconds+0.1), events.Topic, retentionTime, tombstoneTime, outcome, 0})
+	}
+}
+
+// limitSize gives each record a batch of 100 bytes.
+func limitSize(retentionBytes int64) change {
+	return func(h *History) {
+		h.Policies = append(h.Policies, Policy{Topic: events.Topic, Outcome: Succeeded, RetentionBytes: retentionBytes})
+		for index := range h.Appends {
+			h.Appends[index].Bytes = 100
+		}
+	}
+}
+
+// overtakeUnknownAppend stores the last record, whose outcome is unknown, after a later one of its producer.
+func overtakeUnknownAppend(isPipelined bool) change {
+	return func(h *History) {
+		h.Appends[4].ID, h.Appends[5].Outcome, h.Appends[5].IsPipelined = 7, Unknown, isPipelined
 	}
 }
 
@@ -108,6 +125,11 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		"refused record":                 {"refused-write", []change{func(h *History) { h.Appends[5].Outcome = Refused }}},
 		"order against real time":        {"reordering", []change{func(h *History) { h.Appends[5].Interval = newInterval(0, 0.5) }}},
 		"order against the producer's":   {"reordering", []change{func(h *History) { h.Appends[4].ID = 7 }}},
+		"unknown append of a library":    {"", []change{overtakeUnknownAppend(false)}},
+		"unknown append of a connection": {"reordering", []change{overtakeUnknownAppend(true)}},
+		"beyond the size limit":          {"", []change{limitSize(400), omitOffsets(0, 1), readOffset(StartOffset, 6.1, 2)}},
+		"within the size limit":          {"missing-record", []change{limitSize(401), omitOffsets(0, 1)}},
+		"before the size limit is met":   {"early-deletion", []change{limitSize(400), readOffset(StartOffset, 5.5, 2)}},
 		"trimmed":                        {"", []change{writeOffset(StartOffset, 10, 1, Unknown), omitOffsets(0)}},
 		"beyond the trim":                {"missing-record", []change{writeOffset(StartOffset, 10, 1, Succeeded), omitOffsets(0, 1)}},
 		"refused trim":                   {"missing-record", []change{writeOffset(StartOffset, 10, 1, Refused), omitOffsets(0)}},

@@ -30,12 +30,16 @@ const (
 	Unknown   Outcome = "unknown"
 )
 
-// Append is one record that an idempotent producer sent, or that another one sent in a single attempt.
+// Append is one record that may be stored at most once.
 type Append struct {
 	Interval
 	Partition Partition
 	// Producer sent its records in the order of their IDs.
-	Producer      string
+	Producer string
+	// IsPipelined is set if Producer is one connection, whose order also holds for unknown outcomes.
+	IsPipelined bool `json:",omitempty"`
+	// Bytes is the size of the batch if that has only this record, and 0 if it is unknown.
+	Bytes         int64 `json:",omitempty"`
 	ID            int64
 	Key           string
 	IsTombstone   bool `json:",omitempty"`
@@ -112,6 +116,8 @@ type Policy struct {
 	// TombstoneTime is delete.retention.ms, or 0 without compaction.
 	TombstoneTime time.Duration
 	Outcome       Outcome
+	// RetentionBytes is 0 without a limit.
+	RetentionBytes int64
 }
 
 // Transaction has the Interval and Outcome of its commit. Refused means that none was requested.

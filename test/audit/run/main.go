@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -35,10 +36,15 @@ func parseFlags() (config audit.Config, err error) {
 	pflag.StringSliceVar(&config.FaultNames, "faults", nil, "any of "+strings.Join(audit.ListFaultNames(), ", "))
 	pflag.BoolVar(&config.HasTransactions, "transactions", false, "add transactional producers and a pipeline")
 	pflag.BoolVar(&config.HasACLs, "acls", false, "secure the cluster, and change and probe ACLs")
+	pflag.BoolVar(&config.HasVolumes, "volumes", false, "mount a loop device for each node, and add power losses and full disks; needs root")
+	pflag.BoolVar(&config.HasClockSteps, "clock-steps", false, "add wrong clocks; --binary must be from test/audit/build-instrumented")
 	pflag.Parse()
 	if config.ReplicaCount < 3 || config.NodeCount < config.ReplicaCount+2 || config.MaxFaultDuration < time.Second {
 		return config, fmt.Errorf("expected --replicas >= 3, --nodes >= --replicas + 2 and --max-fault-duration >= 1s, actual %d, %d and %v",
 			config.ReplicaCount, config.NodeCount, config.MaxFaultDuration)
+	}
+	if config.HasClockSteps && config.PreviousBinaryPath != "" {
+		return config, errors.New("--clock-steps cannot be combined with --previous-binary")
 	}
 	for _, name := range config.FaultNames {
 		if !slices.Contains(audit.ListFaultNames(), name) {

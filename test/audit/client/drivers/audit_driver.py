@@ -3,6 +3,7 @@
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -33,6 +34,7 @@ class Session:
         self.executor = ThreadPoolExecutor(max_workers=1)
         self.producer: Producer | None = None
         self.consumer: Consumer | None = None
+        self.is_unsequenced = False
         self.messages: list[Message] = []
         self.polled_offsets: dict[tuple[str, int], int] = {}
 
@@ -55,12 +57,13 @@ class Session:
             print(session_id, *response, flush=True)
 
     def open_clients(self, options: str) -> None:
-        brokers, ca_file, user, password, compression, transactional_id, timeout_millis, topic, partition_count, group, is_read_committed = options.split(",")
+        brokers, ca_file, user, password, compression, transactional_id, timeout_millis, topic, partition_count, group, is_read_committed, *rest = options.split(",")
+        self.is_unsequenced = rest[0] == "true"
         connection = {"bootstrap.servers": brokers.replace(";", ",")}
         if ca_file:
             connection |= {"security.protocol": "SASL_SSL", "ssl.ca.location": ca_file, "sasl.mechanism": "PLAIN", "sasl.username": user, "sasl.password": password}
         if transactional_id or not topic:
-            settings = {"enable.idempotence": True, "compression.type": compression or "none"}
+            settings = {"enable.idempotence": not self.is_unsequenced, "compression.type": compression or "none"}
             if transactional_id:
                 settings |= {"transactional.id": transactional_id, "transaction.timeout.ms": timeout_millis}
             self.producer = Producer(connection | settings)
@@ -94,6 +97,8 @@ class Session:
                 topic, key=key, value=value or None, partition=int(partition), timestamp=int(timestamp),
                 headers={"id": header}, on_delivery=partial(store_result, index),
             )
+            if self.is_unsequenced and index % 4 == 0:
+                time.sleep(0.001)
         self.producer.flush()
         return results
 

@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/churnlog/churnlog/test/audit/client"
+	"github.com/churnlog/churnlog/test/audit/history"
+)
+
+const (
+	maxPipelineDepth = 16
+	// streamRecordCount records take the driver of librdkafka about a second.
+	streamRecordCount = 2000
+)
+
+// startPipelinedProducers starts connections that never retry. The batches of each must stay in order under every fault.
+func (r *run) startPipelinedProducers(writers *workers) {
+	for range 3 {
+		writers.start(func(stop context.Context) {
+			for sleepRandomly(stop, 200*time.Millisecond) {
+				r.producePipelined(stop)
+			}
+		})
+	}
+}
+
+// producePipelined appends to one partition through one node, whether or not that leads.
+func (r *run) producePipelined(stop context.Context) {
+	connection, err := r.testbed.endpoint.Dial(chooseOne(r.testbed.cluster.Nodes).KafkaAddress, fetchTimeout)
+	if err != nil {
+		return
+	}
+	type attempt struct {
+		request *kmsg.ProduceRequest
+		event   history.Append
+	}
+	attempts, name := make(chan attempt, maxPipelineDepth), fmt.Sprint("pipelined-", r.lastID.Add(1))
+	partition, version := chooseOne([]history.Partition{chooseAnyPartition(), chooseSizedPartition()}), chooseOne([]int16{3, 7, 8, 9, 11})
+	go func() {
+		defer close(attempts)
+		for isOpen := true; isOpen && rand.IntN(1000) != 0 && (rand.IntN(8) != 0 || sleepRandomly(stop, 80*time.Millisecond)); {
+			request, event := r.newUnsequencedRequest(partition)
+			request.Version, event.Producer, event.IsPipelined, event.Start = version, name, true, r.getTime()
+			attempts <- attempt{request, event}
+			isOpen = connection.Send(request) == nil
+		}
+	}()
+	defer connection.Close()
+	for sent := range attempts {
+		event := sent.event
+		response, err := connection.Receive(sent.request)
+		if err != nil {
+			connection.Close()
+		} else {
+			result := response.(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+			event.Offset, err = result.BaseOffset, kerr.ErrorForCode(result.ErrorCode)
+			if err != nil && !kerr.IsRetriable(err) {
+				r.addViolation("fatal-error", "%s got %v for %v", name, err, partition)
+			}
+		}
+		event.End, event.Outcome = r.getTime(), getOutcome(err, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas)
+		r.addAppend("pipelined", event)
+	}
+}
+
+// startDefaultProducer streams through librdkafka without idempotence, until the returned function is called. The
+// manual promises no failed, repeated or reordered send only while all changes are planned.
+func (r *run) startDefaultProducer(ctx context.Context) (stopProducer func()) {
+	producers := newWorkers(ctx)
+	index := slices.IndexFunc(r.libraries, func(library client.Library) bool { return library.GetName() == "librdkafka" })
+	if index < 0 {
+		return producers.stop
+	}
+	producers.start(func(stop context.Context) {
+		producer, err := r.openSession(r.libraries[index], client.Options{IsUnsequenced: true})
+		if err == nil {
+			defer producer.Close()
+			producer.library += " without idempotence"
+		}
+		for err == nil && stop.Err() == nil {
+			templates := make([]history.Append, streamRecordCount)
+			for index := range templates {
+				templates[index].Partition = choosePartition(wideTopic)
+			}
+			err = producer.sendRecords(templates)
+		}
+		if err != nil {
+			r.addViolation("client-error", "librdkafka without idempotence: %v", err)
+		}
+	})
+	return producers.stop
+}
