@@ -136,7 +136,8 @@ func (p *prober) setPolicy(topicName string, policy history.Policy, timeout time
 	request := &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
 		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topicName,
 		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{
-			{Name: "retention.ms", Value: new(fmt.Sprint(retentionMillis))}, {Name: "cleanup.policy", Value: &cleanupPolicy},
+			{Name: "retention.ms", Value: new(fmt.Sprint(retentionMillis))},
+			{Name: "cleanup.policy", Value: &cleanupPolicy},
 			{Name: "retention.bytes", Value: new(fmt.Sprint(cmp.Or(policy.RetentionBytes, -1)))},
 		},
 	}}}
