@@ -162,6 +162,9 @@ func runOnFullDisks(t *testing.T, nodeCount, recordCount int, test func(*spaceFi
 		t.Run(name, func(t *testing.T) {
 			runWithSmallDisks(t, nodeCount, func(t *testing.T, f *spaceFixture) {
 				f.appendRecords(recordCount)
+				if nodeCount > len(f.members) { // a move for balance could take the empty disk that a drain needs
+					f.disableRebalancing()
+				}
 				f.setUsage(usedFraction, f.members...)
 				var err error
 				f.WaitUntil("an append fails", func() bool {
@@ -173,6 +176,11 @@ func runOnFullDisks(t *testing.T, nodeCount, recordCount int, test func(*spaceFi
 			})
 		})
 	}
+}
+
+func (f *spaceFixture) disableRebalancing() {
+	_, err := f.Submit(controller.Request{ChangeSettings: &metadata.ChangeSettings{IsRebalancing: new(false)}})
+	require.NoError(f.t, err)
 }
 
 func TestProposalBehindOneRefusedForSpaceIsRefusedAfterSpaceReturns(t *testing.T) {
