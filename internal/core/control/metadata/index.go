@@ -44,8 +44,8 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		users:             newTable[string, *account.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
-		groupsByNode:      newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),
-		movesByNode:       newTable[nodeGroupKey, *Group](nodeGroupKey.isLess),
+		groupsByNode:      newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
+		movesByNode:       newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
 		replicaIDs:        newTable[identity.ReplicaID, struct{}](cmp.Less),
 		nodeReplicaCounts: newTable[identity.NodeID, int](cmp.Less),
 		topicGroupCounts:  newTable[identity.Token, int](isTokenLess),
@@ -122,12 +122,6 @@ func (v *View) putGroup(group Group) {
 	}
 	v.groups.put(group.ID, &group)
 	v.indexGroup(group.ID, previous, group)
-	for member := range group.Members() {
-		v.groupsByNode.put(nodeGroupKey{member.NodeID, group.ID}, &group)
-		if member == group.Move.Add || member == group.Move.Remove {
-			v.movesByNode.put(nodeGroupKey{member.NodeID, group.ID}, &group)
-		}
-	}
 }
 
 func (v *View) dropGroup(id identity.GroupID) {
@@ -144,7 +138,7 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 	v.countGroupState(previous, -1)
 	v.countGroupState(next, 1)
 	for member := range previous.Members() {
-		if member == previous.Move.Add || member == previous.Move.Remove {
+		if previous.isMovedMember(member) && !next.isMovedMember(member) {
 			v.movesByNode.delete(nodeGroupKey{member.NodeID, id})
 		}
 		if counterpart, _ := next.FindMember(member.NodeID); counterpart != member {
@@ -154,11 +148,20 @@ func (v *View) indexGroup(id identity.GroupID, previous, next Group) {
 		}
 	}
 	for member := range next.Members() {
+		if next.isMovedMember(member) && !previous.isMovedMember(member) {
+			v.movesByNode.put(nodeGroupKey{member.NodeID, id}, struct{}{})
+		}
 		if counterpart, _ := previous.FindMember(member.NodeID); counterpart != member {
+			v.groupsByNode.put(nodeGroupKey{member.NodeID, id}, struct{}{})
 			v.replicaIDs.put(member.ReplicaID, struct{}{})
 			addCount(v.nodeReplicaCounts, member.NodeID, 1)
 		}
 	}
+}
+
+func (g *Group) isMovedMember(member identity.Member) bool {
+	_, isMember := g.FindMember(member.NodeID)
+	return isMember && (member == g.Move.Add || member == g.Move.Remove)
 }
 
 func (v *View) countGroupState(group Group, delta int) {

@@ -61,8 +61,8 @@ type View struct {
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]
 	topicsByName       table[string, *Topic]
-	groupsByNode       table[nodeGroupKey, *Group]
-	movesByNode        table[nodeGroupKey, *Group]
+	groupsByNode       table[nodeGroupKey, struct{}]
+	movesByNode        table[nodeGroupKey, struct{}]
 	replicaIDs         table[identity.ReplicaID, struct{}]
 	nodeReplicaCounts  table[identity.NodeID, int]
 	topicGroupCounts   table[identity.Token, int]
@@ -172,13 +172,13 @@ func (v *View) CountGroups() int { return v.groups.count }
 
 // GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
 func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
-	return iterateGroupsOfNode(v.groupsByNode, id)
+	return v.iterateGroupsOfNode(v.groupsByNode, id)
 }
 
-func iterateGroupsOfNode(index table[nodeGroupKey, *Group], id identity.NodeID) iter.Seq[Group] {
+func (v *View) iterateGroupsOfNode(index table[nodeGroupKey, struct{}], id identity.NodeID) iter.Seq[Group] {
 	return func(yield func(Group) bool) {
-		for key, group := range index.ascendFrom(nodeGroupKey{nodeID: id}) {
-			if key.nodeID != id || !yield(*group) {
+		for key := range index.ascendFrom(nodeGroupKey{nodeID: id}) {
+			if group, _ := v.groups.get(key.groupID); key.nodeID != id || !yield(*group) {
 				return
 			}
 		}
@@ -187,7 +187,7 @@ func iterateGroupsOfNode(index table[nodeGroupKey, *Group], id identity.NodeID) 
 
 // MovesOnNode yields, by ID, the groups whose open move adds a replica to a node or removes one from it.
 func (v *View) MovesOnNode(id identity.NodeID) iter.Seq[Group] {
-	return iterateGroupsOfNode(v.movesByNode, id)
+	return v.iterateGroupsOfNode(v.movesByNode, id)
 }
 
 // HasSoleVoters reports whether any group has only one voter.
