@@ -3,6 +3,7 @@ package cluster
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
@@ -10,6 +11,14 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
+)
+
+// groupSaveDelay applies to changes of groups that create or delete none of the node's replicas. Otherwise
+// every move would cost every node two syncs. That matters only from minDelayedNodeCount or minDelayedGroupCount.
+const (
+	groupSaveDelay       = 5 * time.Second
+	minDelayedNodeCount  = 32
+	minDelayedGroupCount = 1000
 )
 
 // reconciler stores the view and passes the node's assignments to the host.
@@ -24,6 +33,7 @@ type reconciler struct {
 	durableView        *metadata.View // nil until one is loaded or saved
 	durableAssignments assignmentSet
 	isSaving           bool
+	isSaveUrgent       bool                   // more than rows of groups has changed since the last save
 	voterAddresses     storage.VoterAddresses // the last that this process has stored
 	// isRecoveringView is set while the view may be as old as the checkpoint of the local
 	// controller replica. It is then neither stored nor used: it could revive a deleted replica.
@@ -81,9 +91,20 @@ func (r *reconciler) handleViewChange(delta *metadata.Delta) {
 	if r.isRecoveringView || r.keepsCopiedView() {
 		return
 	}
-	r.save.Schedule()
+	if delta == nil || delta.CountRows() > len(delta.Groups) {
+		r.isSaveUrgent = true
+	}
+	r.scheduleSave()
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
+	}
+}
+
+func (r *reconciler) scheduleSave() {
+	if view := r.agent.GetView(); r.isSaveUrgent || view.CountNodes() < minDelayedNodeCount && view.CountGroups() < minDelayedGroupCount {
+		r.save.Schedule()
+	} else {
+		r.save.ScheduleAfter(groupSaveDelay)
 	}
 }
 
@@ -119,7 +140,7 @@ func (r *reconciler) saveView() {
 	if r.isSaving || view == r.durableView || r.keepsCopiedView() {
 		return
 	}
-	r.isSaving = true
+	r.isSaving, r.isSaveUrgent = true, false
 	r.recordAddresses(view)
 	if r.durableAssignments.hasRetiredReplica(view) {
 		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
@@ -127,8 +148,9 @@ func (r *reconciler) saveView() {
 	a.viewStorage.saveView(func() {
 		r.isSaving = false
 		r.adoptDurableView(view)
-		if a.GetView() != view {
-			r.handleViewChange(nil)
+		if a.GetView() != view && !r.isRecoveringView && !r.keepsCopiedView() {
+			r.scheduleSave()
+			r.reconciliation.Schedule()
 		}
 	})
 }
