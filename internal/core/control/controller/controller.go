@@ -108,10 +108,7 @@ type Controller struct {
 	placer       *placement.Placer
 	placerExpiry *sched.Trigger
 
-	planning   *sched.Trigger
-	isPlanning bool      // from the capture of the input until its plan is applied
-	needsPlan  bool      // the input has changed since its capture
-	nextPlanAt time.Time // the earliest start of the next plan
+	plans *planLoop
 }
 
 // Start returns a running Controller. view includes every command of earlier terms.
@@ -130,7 +127,11 @@ func Start(config Config, view *metadata.View) *Controller {
 	c.offsetResets = offsetResets{reports: map[identity.GroupID]metadata.ReportGroup{}, start: sched.NewTrigger(config.Loop, c.startOffsetReset)}
 	c.maintenanceExpiry = sched.NewTrigger(config.Loop, c.expireMaintenance)
 	c.placerExpiry = sched.NewTrigger(config.Loop, func() { c.placer = nil })
-	c.planning = sched.NewTrigger(config.Loop, c.startPlan)
+	c.plans = newPlanLoop(planLoopConfig{
+		loop: config.Loop, workQueue: config.WorkQueue, logger: config.Logger, getView: func() *metadata.View { return c.view },
+		captureInput: c.capturePlacementInput, listAddressChanges: c.listAddressChanges, hasDownMember: c.hasDownMember,
+		recordOutage: c.recordOutage, proposeCommand: c.proposeCommand,
+	})
 	c.memberReview = sched.NewTrigger(config.Loop, c.reviewMembers)
 	c.reviewTicker = sched.RepeatAligned(config.Loop, memberReviewInterval, c.memberReview.Schedule)
 	config.Logger.Info("became the controller leader", "term", config.Term, "view_version", view.Version)
@@ -147,7 +148,7 @@ func (c *Controller) Close() {
 	c.reportCommit.Stop()
 	c.offsetResets.start.Stop()
 	c.maintenanceExpiry.Stop()
-	c.planning.Stop()
+	c.plans.close()
 	c.placerExpiry.Stop()
 	c.memberReview.Stop()
 	c.reviewTicker.Stop()
@@ -160,6 +161,7 @@ func (c *Controller) Close() {
 func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta) {
 	c.exitingNodes.recordRetirements(c.view, delta)
 	c.recordReleases(delta)
+	c.plans.handleViewChange(c.view, delta)
 	c.view = view
 	c.updateMembers(delta)
 	if delta == nil || len(delta.Nodes) > 0 || len(delta.DeletedNodes) > 0 {
@@ -175,7 +177,6 @@ func (c *Controller) HandleViewChange(view *metadata.View, delta *metadata.Delta
 	maps.DeleteFunc(c.unappliedReports, func(_ identity.GroupID, report metadata.ReportGroup) bool {
 		return !view.NeedsReport(report)
 	})
-	c.requestPlan()
 }
 
 // ConfirmLeadership calls done with nil once the local view includes every command

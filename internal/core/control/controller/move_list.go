@@ -53,10 +53,10 @@ const maxInspectedMoveCount = 1024
 
 // ListMoves calls done with the open moves, and then the required ones that cannot start yet.
 func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
-	c.runConfirmed(func(err error) { done(nil, err) }, func() {
-		input := c.capturePlacementInput()
-		c.config.WorkQueue.Post(func() {
-			pending := placement.PlanChanges(input).ListPendingMoves()
+	fail := func(err error) { done(nil, err) }
+	describeMoves := func(input placement.Input) func(placement.Plan) {
+		return func(plan placement.Plan) {
+			pending := plan.ListPendingMoves()
 			groups := listMovedGroups(input.View, pending)
 			c.config.Loop.Post(func() {
 				c.inspectMoves(groups, func(result inspection) {
@@ -66,8 +66,9 @@ func (c *Controller) ListMoves(done func([]MoveStatus, error)) {
 					})
 				})
 			})
-		})
-	})
+		}
+	}
+	c.runConfirmed(fail, func() { c.plans.addReader(planReader{prepare: describeMoves, fail: fail}) })
 }
 
 // inspectMoves is inspectGroups, but uses the last reports for more than maxInspectedMoveCount groups, or in a cluster of

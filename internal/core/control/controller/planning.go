@@ -2,10 +2,12 @@ package controller
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 )
@@ -21,36 +23,151 @@ const (
 	downtimePlanInterval = 500 * time.Millisecond
 	// loadPlanDelay is how long changes of load and disk usage wait for a plan.
 	loadPlanDelay = 5 * time.Second
+	// A plan reads every group, and a creation, which is already balanced, rarely needs one. So it waits by the number of groups.
+	creationDelayPerGroup = 100 * time.Microsecond
+	minDelayedGroupCount  = 1000
+	// A reader waits at most this long for a plan that is due.
+	readerDelayPerGroup = 20 * time.Microsecond
+	maxReaderDelay      = time.Second
 )
 
-// requestPlan plans as soon as the pacing allows. Without events, and while all nodes
-// are live, no plan is computed.
-func (c *Controller) requestPlan() {
-	c.needsPlan = true
-	c.planning.Schedule()
+// planLoop computes plans off the loop, one at a time, and proposes them.
+type planLoop struct {
+	planLoopConfig
+	trigger    *sched.Trigger
+	isPlanning bool      // from the capture of the input until its plan is applied
+	needsPlan  bool      // the input has changed since its capture
+	nextPlanAt time.Time // the earliest start of the next plan
+
+	// readers wait for the next plan. readerTimeout computes one that is not proposed.
+	readers       []planReader
+	readerTimeout *sched.Trigger
 }
 
-func (c *Controller) startPlan() {
-	if c.isPlanning {
-		c.needsPlan = true
+type planLoopConfig struct {
+	loop, workQueue    sched.Queue
+	logger             *slog.Logger
+	getView            func() *metadata.View
+	captureInput       func() placement.Input
+	listAddressChanges func() []metadata.Operation
+	hasDownMember      func() bool
+	recordOutage       func([]identity.NodeID)
+	proposeCommand     func(metadata.Command, func(error))
+}
+
+// planReader is a query that needs a plan. Exactly one of its functions is called, on the loop.
+type planReader struct {
+	// prepare is called at the capture of input. Its result runs on the work queue.
+	prepare func(input placement.Input) (read func(placement.Plan))
+	fail    func(error)
+}
+
+func newPlanLoop(config planLoopConfig) *planLoop {
+	l := &planLoop{planLoopConfig: config}
+	l.trigger, l.readerTimeout = sched.NewTrigger(config.loop, l.startPlan), sched.NewTrigger(config.loop, l.planForReaders)
+	return l
+}
+
+func (l *planLoop) close() {
+	l.trigger.Stop()
+	l.readerTimeout.Stop()
+	readers := l.readers
+	l.readers = nil
+	for _, reader := range readers {
+		l.loop.Post(func() { reader.fail(errTermEnded) })
+	}
+}
+
+func (l *planLoop) requestPlan() {
+	l.needsPlan = true
+	l.trigger.Schedule()
+}
+
+func (l *planLoop) requestPlanAfter(delay time.Duration) { l.trigger.ScheduleAfter(delay) }
+
+// handleViewChange is called with the view before delta. Either may be nil.
+func (l *planLoop) handleViewChange(previous *metadata.View, delta *metadata.Delta) {
+	if delta != nil && previous.CountGroups() >= minDelayedGroupCount && onlyCreatesGroups(previous, delta) {
+		l.requestPlanAfter(min(time.Duration(previous.CountGroups())*creationDelayPerGroup, loadPlanDelay))
+	} else {
+		l.requestPlan()
+	}
+}
+
+// onlyCreatesGroups reports whether all rows of delta belong to new topics, or end the creation of a group.
+func onlyCreatesGroups(previous *metadata.View, delta *metadata.Delta) bool {
+	return delta.CountRows() == len(delta.Topics)+len(delta.Groups) && len(delta.Groups) > 0 &&
+		!slices.ContainsFunc(delta.Topics, func(topic metadata.Topic) bool {
+			_, existed := previous.GetTopicByID(topic.ID)
+			return existed
+		}) &&
+		!slices.ContainsFunc(delta.Groups, func(group metadata.Group) bool {
+			row, existed := previous.GetGroup(group.ID)
+			return existed && !row.IsCreating
+		})
+}
+
+// addReader passes reader a plan whose input is captured after the call. If a plan is due anyway, it waits for that one.
+func (l *planLoop) addReader(reader planReader) {
+	l.readers = append(l.readers, reader)
+	if groupCount := l.getView().CountGroups(); groupCount >= minDelayedGroupCount && (l.isPlanning || l.needsPlan) {
+		l.readerTimeout.ScheduleAfter(min(time.Duration(groupCount)*readerDelayPerGroup, maxReaderDelay))
+	} else {
+		l.planForReaders()
+	}
+}
+
+func (l *planLoop) prepareReaders(input placement.Input) (readPlan func(placement.Plan)) {
+	reads := make([]func(placement.Plan), len(l.readers))
+	for index, reader := range l.readers {
+		reads[index] = reader.prepare(input)
+	}
+	l.readers = nil
+	return func(plan placement.Plan) {
+		for _, read := range reads {
+			read(plan)
+		}
+	}
+}
+
+func (l *planLoop) planForReaders() {
+	if len(l.readers) == 0 {
 		return
 	}
-	if pause := c.nextPlanAt.Sub(c.config.Loop.Now()); pause > 0 {
-		c.planning.ScheduleAfter(pause)
+	input := l.captureInput()
+	readPlan := l.prepareReaders(input)
+	l.workQueue.Post(func() {
+		plan := placement.PlanChanges(input)
+		if !plan.IsEmpty() {
+			l.loop.Post(l.requestPlan) // a reader may be waiting for it
+		}
+		readPlan(plan)
+	})
+}
+
+func (l *planLoop) startPlan() {
+	if l.isPlanning {
+		l.needsPlan = true
 		return
 	}
-	c.isPlanning, c.needsPlan = true, false
-	input, addressChanges := c.capturePlacementInput(), c.listAddressChanges()
-	c.config.WorkQueue.Post(func() {
-		startedAt := c.config.WorkQueue.Now()
+	if pause := l.nextPlanAt.Sub(l.loop.Now()); pause > 0 {
+		l.trigger.ScheduleAfter(pause)
+		return
+	}
+	l.isPlanning, l.needsPlan = true, false
+	input, addressChanges := l.captureInput(), l.listAddressChanges()
+	readPlan := l.prepareReaders(input)
+	l.workQueue.Post(func() {
+		startedAt := l.workQueue.Now()
 		plan := placement.PlanChanges(input)
 		commands := divideCommand(input.View.NewCommand(append(addressChanges, plan.Operations...)...))
-		pause := getPlanPause(plan, c.config.WorkQueue.Now().Sub(startedAt))
-		c.config.Loop.Post(func() {
-			c.nextPlanAt = c.config.Loop.Now().Add(pause)
-			c.recordOutage(plan.OutageNodeIDs)
-			c.executePlan(commands)
+		pause := getPlanPause(plan, l.workQueue.Now().Sub(startedAt))
+		l.loop.Post(func() {
+			l.nextPlanAt = l.loop.Now().Add(pause)
+			l.recordOutage(plan.OutageNodeIDs)
+			l.executePlan(commands)
 		})
+		readPlan(plan)
 	})
 }
 
@@ -92,92 +209,29 @@ func divideCommand(whole metadata.Command) (parts []metadata.Command) {
 	return parts
 }
 
-func (c *Controller) executePlan(commands []metadata.Command) {
+func (l *planLoop) executePlan(commands []metadata.Command) {
 	if len(commands) == 0 {
-		c.finishPlan()
+		l.finishPlan()
 		return
 	}
 	baseVersion := commands[0].BaseVersion
-	c.proposeCommand(commands[0], func(err error) {
-		c.config.Logger.Debug("proposed a plan", "operation_count", len(commands[0].Operations), "error", err)
-		c.needsPlan, commands = true, commands[1:]
-		if c.view.Version == baseVersion {
-			c.nextPlanAt = c.config.Loop.Now().Add(proposalRetryDelay)
+	l.proposeCommand(commands[0], func(err error) {
+		l.logger.Debug("proposed a plan", "operation_count", len(commands[0].Operations), "error", err)
+		l.needsPlan, commands = true, commands[1:]
+		if l.getView().Version == baseVersion {
+			l.nextPlanAt = l.loop.Now().Add(proposalRetryDelay)
 		}
 		if err != nil && !errors.Is(err, metadata.ErrStale) {
 			commands = nil
 		}
-		c.executePlan(commands)
+		l.executePlan(commands)
 	})
 }
 
-func (c *Controller) finishPlan() {
-	c.isPlanning = false
-	if c.needsPlan {
-		c.planning.Schedule()
-		return
+func (l *planLoop) finishPlan() {
+	if l.isPlanning = false; l.needsPlan {
+		l.trigger.Schedule()
+	} else if l.hasDownMember() {
+		l.trigger.ScheduleAfter(downtimePlanInterval)
 	}
-	for _, m := range c.members {
-		if !m.isLive || !m.health.IsInService() {
-			c.planning.ScheduleAfter(downtimePlanInterval)
-			return
-		}
-	}
-}
-
-// capturePlacementInput returns a copy of the observations, which any goroutine may read.
-func (c *Controller) capturePlacementInput() placement.Input {
-	nodes, now := make(map[identity.NodeID]placement.NodeStatus, len(c.members)), c.config.Loop.Now()
-	for nodeID, m := range c.members {
-		downtime := max(c.getDowntime(nodeID), c.health.GetAssessment(nodeID).Downtime)
-		nodes[nodeID] = placement.NodeStatus{
-			IsLive:                m.isLive && m.health.IsInService() || c.isReplacementConnecting(nodeID),
-			Health:                m.getHealth(),
-			Reachability:          c.health.GetReachability(nodeID),
-			Assessment:            c.strains.GetAssessment(nodeID),
-			RecentlyReleasedBytes: m.released.getBytes(now),
-			Downtime:              downtime,
-			IsExpectedBack:        m.absence.isExpectedBack,
-			HasReplacement:        m.absence.hasReplacement,
-			WasLagging:            m.lag.isAvoided(),
-			LaggingGroupIDs:       m.lag.listGroupIDs(),
-			IsRefillDelayed:       c.isRefillDelayed(m, now),
-			IsStalled:             m.moves.isStalled(),
-			LacksRemoteStore:      m.storeAccess.isLacking(),
-			DiskUsedBytes:         m.disk.UsedBytes,
-			DiskCapacityBytes:     m.disk.TotalBytes,
-			MaxReplicaCount:       m.maxReplicaCount,
-			IsDiskUnknown:         m.disk == DiskUsage{} && m.reportedAt.IsZero() && !c.isReplacement(nodeID),
-			IsDiskExhausted:       m.isLive && m.disk.IsExhausted,
-			IsDiskOutdated:        m.isLive && m.disk.IsOutdated,
-		}
-	}
-	loads, remainingBytes := c.loads.takeSnapshot(), c.listRemainingBytes()
-	return placement.Input{
-		View:               c.view,
-		Limits:             c.config.Limits,
-		ControllerLeaderID: c.config.NodeID,
-		GetNodeStatus:      func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
-		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
-			load, isKnown := loads.getLoad(groupID)
-			load.IsUnknown, load.SteadyTime = !isKnown, now.Sub(load.steadySince)
-			if remaining, isCopying := remainingBytes[groupID]; isCopying {
-				load.CopiedBytes = max(0, load.SizeBytes-remaining)
-			}
-			return load.GroupLoad
-		},
-	}
-}
-
-// listRemainingBytes returns, by group, what the targets of open moves have yet to copy according to their reports.
-func (c *Controller) listRemainingBytes() map[identity.GroupID]int64 {
-	remainingBytes := map[identity.GroupID]int64{}
-	for nodeID, m := range c.members {
-		for _, transfer := range m.transfers {
-			if group, _ := c.view.GetGroup(transfer.GroupID); transfer.HasGap && group.Move.Add.NodeID == nodeID {
-				remainingBytes[group.ID] = transfer.RemainingBytes
-			}
-		}
-	}
-	return remainingBytes
 }

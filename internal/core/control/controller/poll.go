@@ -104,7 +104,11 @@ type pollResponses map[identity.NodeID]NodeHealth
 func (c *Controller) CollectStatus(done func(Status, error)) {
 	fail := func(err error) { done(Status{}, err) }
 	c.pollNodes(func(responses pollResponses) {
-		c.runConfirmed(fail, func() { c.summarizePoll(responses, done) })
+		c.runConfirmed(fail, func() {
+			c.plans.addReader(planReader{fail: fail, prepare: func(input placement.Input) func(placement.Plan) {
+				return c.prepareSummary(input, responses, done)
+			}})
+		})
 	})
 }
 
@@ -173,8 +177,9 @@ func (r *pollRun) finishRound() {
 	}
 }
 
-func (c *Controller) summarizePoll(responses pollResponses, done func(Status, error)) {
-	input, s := c.capturePlacementInput(), newSurvey(c.view, c.config.SoftState)
+// prepareSummary implements planReader.prepare.
+func (c *Controller) prepareSummary(input placement.Input, responses pollResponses, done func(Status, error)) func(placement.Plan) {
+	s := newSurvey(c.view, c.config.SoftState)
 	s.offsetResetErr = c.offsetResets.lastErr
 	for nodeID, node := range s.nodes {
 		_, hasAnswered := responses[nodeID]
@@ -190,7 +195,7 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 		node.isDiskFull, node.isLagging = m.disk.isFull(c.view), m.lag.isLagging
 	}
 	s.warnings = append(s.warnings, c.describeStalledTargets()...)
-	c.config.WorkQueue.Post(func() {
+	return func(plan placement.Plan) {
 		s.recordDamage(responses)
 		s.recordRemoteHealth(responses)
 		for nodeID, answer := range responses {
@@ -204,16 +209,10 @@ func (c *Controller) summarizePoll(responses pollResponses, done func(Status, er
 				s.addGroup(&s.unreported, group)
 			}
 		}
-		plan := placement.PlanChanges(input)
 		status := s.summarize(plan)
 		status.ControllerLeader = s.nodes[c.config.NodeID].Name
-		c.config.Loop.Post(func() {
-			if !plan.IsEmpty() {
-				c.requestPlan() // the caller may be waiting for it
-			}
-			done(status, nil)
-		})
-	})
+		c.config.Loop.Post(func() { done(status, nil) })
+	}
 }
 
 // EstimateStatus describes a cluster from one node's knowledge, after cause has

@@ -109,7 +109,7 @@ func (c *Controller) HandleReport(from identity.NodeID, report Report) ReportRes
 	if needsPlan {
 		c.requestPlan()
 	} else {
-		c.planning.ScheduleAfter(loadPlanDelay)
+		c.plans.requestPlanAfter(loadPlanDelay)
 	}
 	c.clocks.AddReading(from, report.WallUnixMillis, report.WallJumpCount)
 	return ReportResponse{Time: new(c.clocks.GetAgreement()), Strain: c.strains.GetAssessment(from).Strain}
