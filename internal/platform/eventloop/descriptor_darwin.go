@@ -30,3 +30,6 @@ func isSendWindowOpen(descriptor uintptr) bool {
 	info, err := unix.GetsockoptTCPConnectionInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	return err == nil && info.Snd_wnd >= info.Maxseg
 }
+
+// setLowWatermark does nothing, because only Linux enlarges the receive buffer for SO_RCVLOWAT.
+func setLowWatermark(uintptr, int) {}

@@ -28,6 +28,12 @@ func isSendWindowOpen(descriptor uintptr) bool {
 // The calls below bypass the Go scheduler, which would wake its monitor thread for each, and
 // another thread if one takes more than 20 µs.
 
+// setLowWatermark sets SO_RCVLOWAT, which cannot fail for an open socket.
+func setLowWatermark(descriptor uintptr, sizeBytes int) {
+	value := int32(sizeBytes)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
 // readDescriptor reads from a non-blocking descriptor.
 func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	return convertResult(syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(destination))), uintptr(len(destination))))

@@ -38,6 +38,7 @@ type Socket struct {
 	totalReadBytes, totalWrittenBytes atomic.Int64
 	// readMutex makes a read of the descriptor and its addition to totalReadBytes one step.
 	readMutex sync.Mutex
+	watermark lowWatermark
 
 	// mutex guards stopWatching and the assignment of coroutines.
 	mutex        sync.Mutex
@@ -151,6 +152,9 @@ func (s *Socket) TryRead(descriptor uintptr, destination []byte) (int, error) {
 	if 0 < readBytes && readBytes < len(destination) {
 		s.raw.recordShortRead()
 	}
+	if errors.Is(err, syscall.EAGAIN) {
+		s.watermark.prepareWait(descriptor, s.GetReadBytes())
+	}
 	return readBytes, s.convertError("read", err)
 }
 
@@ -186,10 +190,14 @@ func (s *Socket) GetWrittenBytes() int64 { return s.totalWrittenBytes.Load() }
 func (s *Socket) GetReceivedBytes() int64 {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
+	return s.GetReadBytes() + s.getQueuedInputBytes()
+}
+
+func (s *Socket) getQueuedInputBytes() int64 {
 	queuedBytes := 0
 	// Both calls fail only for a closed socket, which has no queued input.
 	_ = s.raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), queuedInputRequest) })
-	return s.GetReadBytes() + int64(queuedBytes)
+	return int64(queuedBytes)
 }
 
 // GetDeliveredBytes returns the part of GetWrittenBytes that the peer has acknowledged. It is safe for concurrent use.

@@ -35,6 +35,7 @@ type frameReader struct {
 	ignoresChecksums bool // of payloads; constant once the coroutine runs
 	frameLimit       atomic.Int64
 	receivedBytes    atomic.Int64 // grows off the loop during a large frame
+	socket           atomic.Pointer[eventloop.Socket]
 	spareMutex       sync.Mutex
 	sparePayloads    [][]byte
 	// undeliveredBytes counts the frames in the loop's queue. While isWaiting, the last of them wakes the coroutine.
@@ -48,7 +49,13 @@ type frameReader struct {
 	err           error
 }
 
-func (c *tcpConn) GetReceivedBytes() int64 { return c.reader.receivedBytes.Load() }
+func (c *tcpConn) GetReceivedBytes() int64 {
+	receivedBytes := c.reader.receivedBytes.Load()
+	if socket := c.reader.socket.Load(); socket != nil {
+		receivedBytes += socket.GetWithheldBytes()
+	}
+	return receivedBytes
+}
 
 func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) {
 	c.reader.frameLimit.Store(int64(maxPayloadBytes))
@@ -73,7 +80,8 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 	for frameCount := 0; c.ctx.Err() == nil; frameCount++ {
 		if frameCount == 1 {
 			connlimit.MarkEstablished(socket, nil)
-			readPayload = func() { c.readBacklog(coroutine, eventloop.FindSocket(socket)) }
+			r.socket.Store(eventloop.FindSocket(socket))
+			readPayload = func() { c.readBacklog(coroutine, socket) }
 			if _, isTLS := socket.(*tlsconn.Conn); !isTLS {
 				r.source = bufio.NewReaderSize(r.source, readBufferBytes)
 			}
@@ -95,13 +103,16 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 }
 
 // readBacklog is readPayload that may continue with further frames. It submits all but the last.
-func (c *tcpConn) readBacklog(coroutine *eventloop.Coroutine, socket *eventloop.Socket) {
-	r := &c.reader
-	for ; r.err == nil; r.readHeader() {
+func (c *tcpConn) readBacklog(coroutine *eventloop.Coroutine, conn net.Conn) {
+	r, socket := &c.reader, c.reader.socket.Load()
+	if !coroutine.IsOffloaded() {
 		r.readPayload()
+		return
+	}
+	for ; r.err == nil; r.readHeader() {
+		socket.ReadUntil(tlsconn.GetReadPosition(conn, readBufferBytes)+int64(r.header.payloadBytes), r.readPayload)
 		heldBytes := r.undeliveredBytes.Load() + int64(len(r.payload))
-		if r.err != nil || !coroutine.IsOffloaded() || heldBytes >= maxReadAheadBytes || c.ctx.Err() != nil ||
-			socket.GetReceivedBytes()-socket.GetReadBytes() < minBacklogBytes {
+		if r.err != nil || heldBytes >= maxReadAheadBytes || c.ctx.Err() != nil || socket.GetReceivedBytes()-socket.GetReadBytes() < minBacklogBytes {
 			return
 		}
 		c.submitFrame(coroutine)
