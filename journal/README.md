@@ -31,6 +31,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Repairing damaged segments](segment-repair.md)
 - [The page cache and direct I/O](page-cache.md)
 - [Bulk work and the queue of the disk](disk-scheduling.md)
+- [Refills on receivers that lack CPU time](starved-receivers.md)
 - [Stalls on one machine, and cold reads](cold-reads.md)
 - [Full disks](full-disks.md)
 - [Retention](retention.md)

@@ -18,13 +18,11 @@ a load average of about 140 to 240 on 8 cores, so the rates describe starved nod
 **Cause.** Probably a lack of CPU time; the original run was not repeated. The batch size is no cause. At these costs, 167 MB/s take 0.4 to 0.6 cores
 of the receiver. In the benchmark, the network tunnel took [about another core](../catch-up.md), and the receiver also replicated appends.
 
-In simulation, the windows carry 228 MB/s or more while every thread of every node waits 20 ms at each wake-up. At 40 ms they carry 124 MB/s
-for one group and 149 MB/s for 200, because a transfer writes 8 chunks per visit to the loop, and a source reads 4.
+In simulation, the windows carried 124 MB/s for one group and 149 MB/s for 200 while every thread waited 40 ms at each wake-up,
+because a transfer wrote 8 chunks per visit to the loop, and a source read 4.
 
-**Attempt.** With 32 and 8 chunks, those two rates were 224 and 198 MB/s. That was not kept. The benchmark's median append took 50 ms over
-several wake-ups, so it was far from that limit, and larger steps save no CPU time.
+**Attempt.** [A receiver now needs less CPU time and fewer visits to the disk, and makes up for a lag](../starved-receivers.md). That has not run on those machines.
 
 **Cost.** None.
 
-**Test.** `TestRefillOnBusyCoresKeepsTheGuaranteedRate` passes at 20 ms. `TestRefillOnOverloadedCoresKeepsTheGuaranteedRate` is an expected failure at 40 ms.
-It models the wait for a core, not the CPU time per byte.
+**Test.** `TestRefillOnOverloadedCoresKeepsTheGuaranteedRate` passes at 40 ms since then. It models the wait for a core, not the CPU time per byte.

@@ -44,6 +44,8 @@ const (
 	// one then shrinks by an eighth per interval for up to relaxationTime, so that it settles at the needed size.
 	expediteTime   = 2 * adjustmentInterval
 	relaxationTime = 3 * time.Second
+
+	expeditedStepBytes = 4 * UnitBytes
 )
 
 // sample is what a Window has measured in one interval.

@@ -38,6 +38,7 @@ type Window struct {
 
 type step struct {
 	sizeBytes int64
+	isCopy    bool // see RunCopyStep
 	startTime time.Time
 	started   chan struct{} // nil unless it has waited
 }
@@ -51,7 +52,16 @@ func New() *Window {
 // RunStep waits for its turn and calls run with the part of requestedBytes that fits.
 // That is all of them, up to UnitBytes.
 func (w *Window) RunStep(requestedBytes int64, run func(grantedBytes int64)) {
-	next := &step{sizeBytes: requestedBytes}
+	w.runStep(&step{sizeBytes: requestedBytes}, run)
+}
+
+// RunCopyStep is RunStep for the write of a copy, which gets up to expeditedStepBytes of any window after Expedite. A receiver
+// that lacks CPU time leaves its window mostly empty, so that stays small, and each step costs it an interrupt and a wake-up.
+func (w *Window) RunCopyStep(requestedBytes int64, run func(grantedBytes int64)) {
+	w.runStep(&step{sizeBytes: requestedBytes, isCopy: true}, run)
+}
+
+func (w *Window) runStep(next *step, run func(grantedBytes int64)) {
 	w.mutex.Lock()
 	w.waiting = append(w.waiting, next)
 	if w.startSteps(); next.startTime.IsZero() {
@@ -154,7 +164,11 @@ func (w *Window) startSteps() {
 	for len(w.waiting) > 0 && w.runningBytes < w.limit.sizeBytes {
 		next := w.waiting[0]
 		w.waiting = slices.Delete(w.waiting, 0, 1)
-		next.sizeBytes, next.startTime = min(next.sizeBytes, roundUp(w.limit.sizeBytes-w.runningBytes)), now
+		freeBytes := roundUp(w.limit.sizeBytes - w.runningBytes)
+		if next.isCopy && now.Before(w.limit.expeditedUntil) {
+			freeBytes = max(freeBytes, expeditedStepBytes)
+		}
+		next.sizeBytes, next.startTime = min(next.sizeBytes, freeBytes), now
 		w.running = append(w.running, next)
 		w.runningBytes += next.sizeBytes
 		if next.started != nil {

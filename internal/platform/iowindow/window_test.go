@@ -236,3 +236,19 @@ func TestReadsBypassTheWindowOnlyWhileNothingCommits(t *testing.T) {
 		requireGrantedBytes(readBytes, "after congestionHoldTime")
 	})
 }
+
+func TestOnlyTheWritesOfAnOverdueCopyExceedTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := New()
+		getGrantedBytes := func(runStep func(int64, func(int64))) (sizeBytes int64) {
+			runStep(maxLimitBytes, func(grantedBytes int64) { sizeBytes = grantedBytes })
+			return sizeBytes
+		}
+		require.EqualValues(t, UnitBytes, getGrantedBytes(window.RunCopyStep))
+		window.Expedite()
+		require.EqualValues(t, expeditedStepBytes, getGrantedBytes(window.RunCopyStep))
+		require.EqualValues(t, UnitBytes, getGrantedBytes(window.RunStep))
+		time.Sleep(expediteTime)
+		require.EqualValues(t, UnitBytes, getGrantedBytes(window.RunCopyStep))
+	})
+}

@@ -88,6 +88,35 @@ func (f *bulkFile) WriteAt(data []byte, offset int64) (int, error) {
 	return transferInSteps(f.window.RunStep, f.File.WriteAt, data, offset)
 }
 
+// WriteParts implements vfs.VectorWriter.
+func (f *bulkFile) WriteParts(parts [][]byte, offset int64) (isDirect bool, err error) {
+	if !f.bypassesCache.Load() {
+		return vfs.WriteParts(f.File, parts, offset)
+	}
+	isDirect = true
+	for endOffset := offset + vfs.SumPartBytes(parts); offset < endOffset && err == nil; {
+		f.window.RunCopyStep(endOffset-offset, func(grantedBytes int64) {
+			var granted [][]byte
+			var isStepDirect bool
+			granted, parts = splitParts(parts, grantedBytes)
+			isStepDirect, err = vfs.WriteParts(f.File, granted, offset)
+			isDirect, offset = isDirect && isStepDirect, offset+grantedBytes
+		})
+	}
+	return isDirect, err
+}
+
+// splitParts divides the concatenation of parts after headBytes, and does not modify parts.
+func splitParts(parts [][]byte, headBytes int64) (head, tail [][]byte) {
+	for index, part := range parts {
+		if int64(len(part)) > headBytes {
+			return append(parts[:index:index], part[:headBytes]), append([][]byte{part[headBytes:]}, parts[index+1:]...)
+		}
+		headBytes -= int64(len(part))
+	}
+	return parts, nil
+}
+
 func (f *bulkFile) ReadDirect(destination []byte, offset int64) (int, error) {
 	return transferInSteps(f.window.RunReadStep, f.File.ReadDirect, destination, offset)
 }

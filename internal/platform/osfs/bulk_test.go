@@ -3,6 +3,9 @@ package osfs
 import (
 	"io"
 	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +50,11 @@ func TestOnlyBulkOperationsWaitForTheWindow(t *testing.T) {
 		"sync":           {waits: true, run: func(_ vfs.FS, file vfs.File) error { return file.Sync() }},
 		"directory sync": {waits: true, run: func(bulk vfs.FS, _ vfs.File) error { return bulk.SyncDirectory(directory) }},
 		"removal":        {waits: true, run: func(bulk vfs.FS, _ vfs.File) error { return bulk.Remove(directory + "/removal") }},
+		"direct write of parts": {waits: true, run: func(_ vfs.FS, file vfs.File) error {
+			file.BypassCache()
+			_, err := vfs.WriteParts(file, [][]byte{page}, 0)
+			return err
+		}},
 		"direct write": {waits: true, run: func(_ vfs.FS, file vfs.File) error {
 			file.BypassCache()
 			return getError(file.WriteAt(page, 0))
@@ -119,3 +127,29 @@ func TestCommitsOfAnySizeSplitDirectReadsIntoSteps(t *testing.T) {
 }
 
 func getError(_ int, err error) error { return err }
+
+func TestBulkFileWritesPartsInStepsAndEndsDirectIOAtAnUnalignedOne(t *testing.T) {
+	fileSystem, path := NewPacedFS(1), t.TempDir()+"/segment"
+	defer fileSystem.Close()
+	const partBytes = iowindow.UnitBytes + 3*vfs.PageBytes
+	expected := make([]byte, 6*partBytes+100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	parts := slices.Collect(slices.Chunk(expected, partBytes))
+	file, err := fileSystem.GetBulkFS().OpenOrCreate(path)
+	require.NoError(t, err)
+	defer file.Close()
+
+	isDirect, err := vfs.WriteParts(file, parts[:1], 0)
+	require.NoError(t, err)
+	require.False(t, isDirect, "before BypassCache")
+	file.BypassCache()
+	isDirect, err = vfs.WriteParts(file, parts[1:4], partBytes)
+	require.NoError(t, err)
+	require.Equal(t, runtime.GOOS == "linux", isDirect)
+	_, err = vfs.WriteParts(file, parts[4:], 4*partBytes)
+	require.NoError(t, err)
+
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

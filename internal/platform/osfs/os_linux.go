@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
 // getBlockBytes returns the unit of the block counts of volume. Bsize is only the preferred size of a transfer.
@@ -68,6 +70,24 @@ func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
 		return f.File.WriteAt(data, offset)
 	}
 	return writtenBytes, err
+}
+
+// WriteParts implements vfs.VectorWriter.
+func (f osFile) WriteParts(parts [][]byte, offset int64) (isDirect bool, err error) {
+	err = callWithDescriptor(f.File, "pwritev", func(descriptor int) error {
+		flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
+		if err == nil && flags&unix.O_DIRECT != 0 {
+			var writtenBytes int
+			writtenBytes, err = unix.Pwritev(descriptor, parts, offset)
+			isDirect = int64(writtenBytes) == vfs.SumPartBytes(parts)
+		}
+		return err
+	})
+	if isDirect || err != nil && !errors.Is(err, unix.EINVAL) {
+		return isDirect, err
+	}
+	// WriteAt handles a refused alignment, and finds the cause of a short write.
+	return false, vfs.WriteEachPart(f, parts, offset)
 }
 
 func (f osFile) setStatusFlags(flags int) error {

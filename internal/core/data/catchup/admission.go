@@ -48,9 +48,13 @@ func (s *Service) admitTransfers() {
 	s.startTransfers()
 	if len(s.transfers) > 0 && s.admission.IsAdjustmentDue(now) {
 		s.updatePolicies(s.transfers)
-		reservedRate := s.getReservedRate()
-		s.schedule.advanceTime(s.getScheduledRate(reservedRate), now)
-		s.admission.AdjustRate(reservedRate, float64(s.config.MaxBytesPerSecond), now)
+		s.adjustRate(s.getReservedRate(), now)
+	}
+	if s.admission.inFlightBytes > 0 && s.schedule.bytesPerSecond > 0 {
+		s.admission.trigger.ScheduleAfter(scheduleCheckInterval)
+		if s.isOverdue() {
+			s.config.Disk.Expedite()
+		}
 	}
 	s.stripeActiveTransfers()
 	// A request only lowers the rank of its transfer, so none is visited twice.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// syncIntervalChunks bounds the unsynced bytes of a transfer, and so the bulk
-	// writes that a sync of the WAL can find ahead of it. Writeback starts at every chunk.
+	// syncIntervalChunks bounds the unsynced bytes of a transfer in the page cache, and so the bulk
+	// writes that a sync of the WAL can find ahead of it. Their writeback starts at once.
 	syncIntervalChunks = 8
 	// cursorIntervalChunks bounds what is copied again after a restart.
 	cursorIntervalChunks = 64
@@ -38,6 +38,7 @@ type destination struct {
 	file          vfs.File // nil between files
 	fileName      string
 	unsyncedBytes int64 // of file
+	cachedBytes   int64 // those of unsyncedBytes that have not bypassed the page cache
 	unsavedBytes  int64 // written since the cursor was saved
 	syncErr       error
 
@@ -136,38 +137,37 @@ func (d *destination) deleteObsoleteFiles(latest manifest) error {
 }
 
 // writeRange extends the prefix of a file.
-func (d *destination) writeRange(name string, offset int64, data []byte, endsFile bool) error {
+func (d *destination) writeRange(name string, offset int64, parts [][]byte, endsFile bool) error {
 	if expected := d.progress.Files[name].SizeBytes; offset != expected {
 		return fmt.Errorf("write %q after a failed write: expected byte offset %d, actual %d", name, expected, offset)
 	}
 	if err := d.openFile(name); err != nil {
 		return err
 	}
-	if _, err := d.file.WriteAt(data, offset); err != nil {
+	isDirect, err := vfs.WriteParts(d.file, parts, offset)
+	if err != nil {
 		return err
 	}
-	sizeBytes := int64(len(data))
+	sizeBytes := vfs.SumPartBytes(parts)
 	d.progress.Files[name] = fileProgress{SizeBytes: offset + sizeBytes, IsExclusive: d.progress.Files[name].IsExclusive}
 	d.unsyncedBytes += sizeBytes
 	d.unsavedBytes += sizeBytes
-	if err := d.paceWriteback(offset, sizeBytes, endsFile); err != nil {
-		return err
+	if endsFile {
+		err = d.finishFile()
+	} else if !isDirect {
+		err = d.paceWriteback(offset, sizeBytes)
 	}
-	if d.unsavedBytes >= cursorIntervalChunks*d.config.ChunkBytes {
+	if err == nil && d.unsavedBytes >= cursorIntervalChunks*d.config.ChunkBytes {
 		return d.saveCursor()
 	}
-	return nil
+	return err
 }
 
-func (d *destination) paceWriteback(offset, sizeBytes int64, endsFile bool) error {
-	switch {
-	case endsFile:
-		return d.finishFile()
-	case d.unsyncedBytes > (syncIntervalChunks-1)*d.config.ChunkBytes: // the next chunk could exceed the interval
+func (d *destination) paceWriteback(offset, sizeBytes int64) error {
+	if d.cachedBytes += sizeBytes; d.cachedBytes > (syncIntervalChunks-1)*d.config.ChunkBytes { // the next chunk could exceed the interval
 		return d.syncFile()
-	default:
-		return d.recordSyncResult(d.file.StartWriteback(offset, sizeBytes))
 	}
+	return d.recordSyncResult(d.file.StartWriteback(offset, sizeBytes))
 }
 
 func (d *destination) openFile(name string) error {
@@ -224,7 +224,7 @@ func (d *destination) syncFile() error {
 	if d.unsyncedBytes == 0 {
 		return d.syncErr
 	}
-	d.unsyncedBytes = 0
+	d.unsyncedBytes, d.cachedBytes = 0, 0
 	defer d.file.DropCache(0, 0)
 	return d.recordSyncResult(d.file.Sync())
 }

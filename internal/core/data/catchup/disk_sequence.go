@@ -19,13 +19,18 @@ const maxBatchTasks = 8
 // that have accumulated run as a batch, so that a busy loop does not limit their rate.
 type diskSequence struct {
 	pool      *sched.Pool
-	waiting   deque.Deque[diskTask]
+	waiting   deque.Deque[*diskTask]
 	isRunning bool
 }
 
-func (s *diskSequence) submit(task diskTask) {
+func (s *diskSequence) submit(task *diskTask) {
 	s.waiting.PushBack(task)
 	s.startBatch()
+}
+
+// isLastWaiting reports whether task has not started, and no other follows it.
+func (s *diskSequence) isLastWaiting(task *diskTask) bool {
+	return s.waiting.Len() > 0 && s.waiting.Back() == task
 }
 
 func (s *diskSequence) startBatch() {
@@ -33,7 +38,7 @@ func (s *diskSequence) startBatch() {
 		return
 	}
 	s.isRunning = true
-	tasks := make([]diskTask, min(s.waiting.Len(), maxBatchTasks))
+	tasks := make([]*diskTask, min(s.waiting.Len(), maxBatchTasks))
 	for index := range tasks {
 		tasks[index] = s.waiting.PopFront()
 	}

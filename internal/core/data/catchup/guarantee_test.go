@@ -8,7 +8,6 @@ import (
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
-	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 // delayedReplicas reports that every chunk delays appends.
@@ -110,9 +109,7 @@ func TestRefillOnBusyCoresKeepsTheGuaranteedRate(t *testing.T) {
 func TestRefillOnOverloadedCoresKeepsTheGuaranteedRate(t *testing.T) {
 	t.Parallel()
 	bytesPerSecond := newTestCluster(t, 0).measureRefillRate(func(c *testCluster) { c.startDelayedRefill(40 * time.Millisecond) })
-	knownbug.ExpectFailure(t, "slow-refill-on-two-cores", "the refill is too slow", func(t require.TestingT) {
-		require.Greater(t, bytesPerSecond, promisedBytesPerSecond, "the refill is too slow")
-	})
+	require.Greater(t, bytesPerSecond, promisedBytesPerSecond, "the refill is too slow")
 }
 
 func TestRefillCopiesLittleThatRetentionDeletes(t *testing.T) {

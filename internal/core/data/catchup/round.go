@@ -30,7 +30,8 @@ type round struct {
 	// chunks are requested and not yet passed to the disk. They are written in
 	// request order, so that a file is always a prefix of the source's.
 	chunks        deque.Deque[*chunk]
-	inFlightBytes int64 // of chunks, and of those that wait for the disk
+	inFlightBytes int64       // of chunks, and of those that wait for the disk
+	lastWrite     *chunkWrite // nil once it has finished
 }
 
 type chunk struct {
@@ -177,24 +178,34 @@ func (r *round) writeChunk(arrived *chunk) {
 	t.sampleRate()
 	delaysLocalAppends := t.service.config.Replicas.ObserveTransfer(t.service.admission.ExceedsReservation()) || t.service.config.Disk.HasSlowCommits()
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
-	t.disk.submit(diskTask{
-		run: func() error {
-			return t.destination.writeRange(arrived.Name, arrived.Offset, arrived.result.body, arrived.endsFile)
-		},
-		done: func(err error) {
-			r.inFlightBytes -= arrived.SizeBytes
-			t.service.releaseChunk(arrived.SizeBytes)
-			t.service.schedule.leadBytes += float64(arrived.SizeBytes)
-			if t.service.isOverdue() {
-				t.service.config.Disk.Expedite()
-			}
-			if t.checkDiskResult(r, err) {
-				t.service.spareFrames.recycleBuffer(arrived.frame)
-				t.retryDelay, t.failureCount = 0, 0
-				r.completeIfWritten()
-			}
-		},
-	})
+	if last := r.lastWrite; last != nil && t.disk.isLastWaiting(&last.diskTask) && last.canAppend(arrived) {
+		last.chunks = append(last.chunks, arrived)
+		return
+	}
+	write := &chunkWrite{chunks: []*chunk{arrived}}
+	write.run = func() error { return write.writeTo(t.destination) }
+	write.done = func(err error) { r.finishWrite(write, err) }
+	r.lastWrite = write
+	t.disk.submit(&write.diskTask)
+}
+
+func (r *round) finishWrite(write *chunkWrite, err error) {
+	t, s := r.transfer, r.transfer.service
+	if r.lastWrite == write {
+		r.lastWrite = nil
+	}
+	for _, written := range write.chunks {
+		r.inFlightBytes -= written.SizeBytes
+		s.releaseChunk(written.SizeBytes)
+		s.schedule.leadBytes += float64(written.SizeBytes)
+	}
+	if t.checkDiskResult(r, err) {
+		for _, written := range write.chunks {
+			s.spareFrames.recycleBuffer(written.frame)
+		}
+		t.retryDelay, t.failureCount = 0, 0
+		r.completeIfWritten()
+	}
 }
 
 func (r *round) completeIfWritten() {

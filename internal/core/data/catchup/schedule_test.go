@@ -25,9 +25,13 @@ func (d *congestedDisk) Expedite()            { d.expeditedAt = d.cluster.Now() 
 func (c *testCluster) congestDisk(nodeID identity.NodeID) *congestedDisk {
 	disk := &congestedDisk{cluster: c, isCongested: true}
 	c.nodes[nodeID].config.Disk = disk
+	delay := readQueueCount * 25 * time.Millisecond // 40 chunks/s from a source, and 80 to the receiver
+	if nodeID == receiverID {
+		delay = maxBatchTasks * maxWriteChunks * time.Second / 80
+	}
 	c.nodes[nodeID].process.SetDelay(func(queueName string) time.Duration {
 		if queueName != "loop" && disk.isCongested && c.Now().Sub(disk.expeditedAt) > 200*time.Millisecond {
-			return 100 * time.Millisecond
+			return delay
 		}
 		return 0
 	})
@@ -63,4 +67,24 @@ func TestCopyYieldsToACongestedDiskWhileItIsAheadOrHasNoGuarantee(t *testing.T) 
 		c.RunFor(15 * time.Second)
 		require.Equal(t, reservedFraction == 1, !disk.expeditedAt.IsZero(), name)
 	}
+}
+
+// A congested disk gives a copy 200 MB/s unless that is overdue, and the machine has too little CPU time in every other 5 s.
+func TestCopyMakesUpForTheSecondsInWhichItsMachineIsStarved(t *testing.T) {
+	const starvedRate, yieldingRate, fullRate, step = 110e6, 200e6, 300e6, 200 * time.Millisecond
+	s := &Service{config: Config{MaxBytesPerSecond: defaultMaxBytesPerSecond}}
+	startedAt, totalBytes, elapsed := time.Unix(1, 0), 0.0, time.Duration(0)
+	for ; totalBytes < 10e9; elapsed += step {
+		s.adjustRate(reservedBytesPerSecond, startedAt.Add(elapsed))
+		rate := yieldingRate
+		if elapsed/(5*time.Second)%2 == 0 {
+			rate = starvedRate
+		} else if s.isOverdue() {
+			rate = fullRate
+		}
+		sizeBytes := rate * step.Seconds()
+		s.admission.RecordTransfer(int64(sizeBytes), true)
+		s.schedule.leadBytes, totalBytes = s.schedule.leadBytes+sizeBytes, totalBytes+sizeBytes
+	}
+	require.Less(t, elapsed, time.Minute)
 }

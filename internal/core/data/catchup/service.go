@@ -35,7 +35,7 @@ const (
 	// writeQueueCount exceeds the default number of active transfers, so small
 	// transfers do not wait for the syncs of large ones.
 	writeQueueCount  = 8
-	readQueueCount   = 4
+	readQueueCount   = 8
 	maxHungReadCount = 64
 )
 

@@ -136,7 +136,7 @@ func (t *Transfer) Cancel(done func()) {
 	}
 	t.stop()
 	t.markStarted() // so that Service.Close releases it
-	t.disk.submit(diskTask{run: t.destination.cleanUp, done: func(err error) {
+	t.disk.submit(&diskTask{run: t.destination.cleanUp, done: func(err error) {
 		if err != nil {
 			t.service.config.Logger.Warn("failed to remove a catch-up cursor", "group_id", t.request.GroupID, "error", err)
 		}
@@ -198,7 +198,7 @@ func (t *Transfer) endRound() {
 // the current round has not ended by then, next follows on the loop.
 func (t *Transfer) runOnDisk(work func() error, next func()) {
 	current := t.round
-	t.disk.submit(diskTask{run: work, done: func(err error) {
+	t.disk.submit(&diskTask{run: work, done: func(err error) {
 		if t.checkDiskResult(current, err) {
 			next()
 		}

@@ -63,12 +63,29 @@ func (f *machineFile) ReadDirect(destination []byte, offset int64) (int, error) 
 
 func (f *machineFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.volume.writes.startOperation().finishOperation()
-	if f.volume.reserve.isIncomplete.Load() {
-		if sizeBytes, err := f.Size(); err == nil && offset+int64(len(data)) > sizeBytes {
-			return 0, vfs.NewNoSpaceError(f.path)
-		}
+	if err := f.checkGrowth(offset + int64(len(data))); err != nil {
+		return 0, err
 	}
 	return f.File.WriteAt(data, offset)
+}
+
+// WriteParts implements vfs.VectorWriter.
+func (f *machineFile) WriteParts(parts [][]byte, offset int64) (isDirect bool, err error) {
+	defer f.volume.writes.startOperation().finishOperation()
+	if err := f.checkGrowth(offset + vfs.SumPartBytes(parts)); err != nil {
+		return false, err
+	}
+	return vfs.WriteParts(f.File, parts, offset)
+}
+
+// checkGrowth refuses a write that extends the file to endOffset while the reserve is incomplete.
+func (f *machineFile) checkGrowth(endOffset int64) error {
+	if f.volume.reserve.isIncomplete.Load() {
+		if sizeBytes, err := f.Size(); err == nil && endOffset > sizeBytes {
+			return vfs.NewNoSpaceError(f.path)
+		}
+	}
+	return nil
 }
 
 func (f *machineFile) StartWriteback(offset, length int64) error {
