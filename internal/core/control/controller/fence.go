@@ -170,6 +170,8 @@ func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
 		return newScope("table", "settings")
 	case r.ChangeACLs != nil:
 		return newScope("table", "ACLs")
+	case r.ChangeQuotas != nil:
+		return newScope("table", "quotas")
 	case r.SetRemoteStore != nil:
 		return newScope("table", "remote store")
 	case r.ActivateVersion != nil:
@@ -209,6 +211,8 @@ func (r *Request) getReversalVersion(view *metadata.View) uint64 {
 		changeVersion = view.UserDeletionVersion
 	case r.ChangeACLs != nil:
 		changeVersion = r.ChangeACLs.GetReversalVersion(view)
+	case r.ChangeQuotas != nil:
+		changeVersion = r.ChangeQuotas.GetReversalVersion(view)
 	case r.SetPreferredLeader != nil:
 		group, _ := view.GetGroup(r.SetPreferredLeader.GroupID)
 		changeVersion, isInEffect = group.Version, !hasEffect(view, metadata.Operation{SetPreferredLeader: r.SetPreferredLeader})

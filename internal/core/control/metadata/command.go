@@ -59,6 +59,7 @@ type Operation struct {
 	EndAssignment      *EndAssignment      `cbor:"101,keyasint,omitempty"`
 	SetRemoteStore     *SetRemoteStore     `cbor:"60,keyasint,omitempty"`
 	ChangeACLs         *ChangeACLs         `cbor:"90,keyasint,omitempty"`
+	ChangeQuotas       *ChangeQuotas       `cbor:"92,keyasint,omitempty"`
 	AdvanceOwnerToken  *AdvanceOwnerToken  `cbor:"61,keyasint,omitempty"`
 }
 
@@ -106,6 +107,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.DeleteUser.apply(t)
 	case o.ChangeACLs != nil:
 		return o.ChangeACLs.apply(t)
+	case o.ChangeQuotas != nil:
+		return o.ChangeQuotas.apply(t)
 	case o.CreateCoordinators != nil:
 		return o.CreateCoordinators.apply(t)
 	case o.ActivateVersion != nil:

@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/quota"
 )
 
 // Delta is the difference between two consecutive versions of the metadata. It is
@@ -31,6 +32,8 @@ type Delta struct {
 	DeletedUsers []string       `cbor:"12,keyasint,omitempty"`
 	ACLs         []acl.Rule     `cbor:"90,keyasint,omitempty"`
 	DeletedACLs  []acl.Rule     `cbor:"91,keyasint,omitempty"`
+	// Quotas is an argument of quota.Table.ApplyChanges.
+	Quotas []quota.Rule `cbor:"92,keyasint,omitempty"`
 
 	// Settings is nil if they are unchanged. They count as one row.
 	Settings *Settings `cbor:"20,keyasint,omitempty"`
@@ -42,7 +45,7 @@ type Delta struct {
 // CountRows returns the number of changed and deleted rows.
 func (d *Delta) CountRows() int {
 	count := len(d.Nodes) + len(d.Topics) + len(d.Groups) + len(d.DeletedNodes) + len(d.DeletedTopics) + len(d.DeletedGroups) +
-		len(d.Users) + len(d.DeletedUsers) + len(d.ACLs) + len(d.DeletedACLs)
+		len(d.Users) + len(d.DeletedUsers) + len(d.ACLs) + len(d.DeletedACLs) + len(d.Quotas)
 	if d.Settings != nil {
 		count++
 	}
@@ -94,6 +97,7 @@ func (v *View) loadDelta(delta *Delta) error {
 		v.users.put(user.Name, &user)
 	}
 	v.acls = v.acls.ApplyChanges(delta.ACLs, delta.DeletedACLs)
+	v.quotas = v.quotas.ApplyChanges(delta.Quotas)
 	for _, node := range delta.Nodes {
 		v.putNode(node)
 	}

@@ -49,6 +49,7 @@ func (v *View) Encode() []byte {
 		Groups:        slices.AppendSeq(make([]Group, 0, v.CountGroups()), v.Groups()),
 		Users:         slices.Collect(v.Users()),
 		ACLs:          v.acls.ListRules(),
+		Quotas:        v.quotas.ListRules(),
 		Settings:      &v.Settings,
 		RetiredJoins:  v.retiredJoins,
 

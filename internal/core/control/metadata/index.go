@@ -64,6 +64,7 @@ func (v *View) newSuccessor() *View {
 		groups:             v.groups.clone(),
 		users:              v.users.clone(),
 		acls:               v.acls,
+		quotas:             v.quotas,
 		releasedBrokerIDs:  v.releasedBrokerIDs,
 		retiredJoins:       v.retiredJoins,
 		nodesByName:        v.nodesByName.clone(),

@@ -92,6 +92,7 @@ func (t *transaction) buildDelta() *Delta {
 	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups.get)
 	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users.get)
 	delta.ACLs, delta.DeletedACLs = t.acls.ListChanges(t.previous.acls)
+	delta.Quotas = t.quotas.ListChanges(t.previous.quotas)
 	if t.Settings != t.previous.Settings {
 		delta.Settings = new(t.Settings)
 	}

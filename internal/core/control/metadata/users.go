@@ -76,7 +76,7 @@ func (o *CreateUser) apply(t *transaction) error {
 	return nil
 }
 
-// DeleteUser removes the user that has both Name and Version, and its ACLs. An absent user counts as deleted.
+// DeleteUser removes the user that has both Name and Version, with its ACLs and quotas. An absent user counts as deleted.
 type DeleteUser struct {
 	Name    string `cbor:"1,keyasint"`
 	Version uint64 `cbor:"2,keyasint"`
@@ -87,6 +87,7 @@ func (o *DeleteUser) apply(t *transaction) error {
 		t.UserDeletionVersion = t.Version
 		t.users.delete(o.Name)
 		t.writeACLs(t.acls.ApplyChanges(nil, t.acls.ListUserRules(o.Name)))
+		t.writeQuotas(t.quotas.ApplyChanges(t.quotas.ListUserDeletions(o.Name)))
 		t.changedUsers = append(t.changedUsers, o.Name)
 	}
 	return nil

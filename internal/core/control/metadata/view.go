@@ -7,6 +7,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/quota"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -25,6 +26,8 @@ type Counters struct {
 	// The last View.Version that added an ACL, and that deleted one.
 	ACLCreationVersion uint64 `cbor:"90,keyasint,omitempty"`
 	ACLDeletionVersion uint64 `cbor:"91,keyasint,omitempty"`
+	// QuotaVersion is the last View.Version that changed a quota.
+	QuotaVersion uint64 `cbor:"92,keyasint,omitempty"`
 	// ClusterVersion selects the formats that nodes write.
 	ClusterVersion version.Number `cbor:"16,keyasint"`
 	// History changes with a disaster recovery of the controller.
@@ -53,6 +56,7 @@ type View struct {
 	groups groupTable
 	users  table[string, *account.User]
 	acls   *acl.Table
+	quotas *quota.Table
 	// retiredJoins is in the order of retirement. Views share it, so it is never modified.
 	retiredJoins []RetiredJoin
 	// releasedBrokerIDs is ordered and shared in the same way. It may have IDs that are in use again.
