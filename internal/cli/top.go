@@ -23,7 +23,8 @@ func newTopCommand() *cobra.Command {
 
 The period is widened to steps of 10s, or of 2m once it is older than that. It ends up to 20s ago,
 and the cluster keeps 30m. The last table has the mean milliseconds that appends spent in each
-stage: the typical ones, the slowest 1%, and each node's part of those.`,
+stage: the typical ones, the slowest 1%, and each node's part of those. WAITING is the mean
+number of a throttled user's connections that waited.`,
 		Example: "  churnlog top\n  churnlog top --last 5m --limit 3\n  churnlog top --last 20s --until 2027-01-08T06:30:00Z --json",
 		Args:    requireArguments(),
 	}
@@ -49,7 +50,7 @@ stage: the typical ones, the slowest 1%, and each node's part of those.`,
 		for _, rows := range []*[]telemetry.Traffic{&top.Topics, &top.Partitions, &top.Users, &top.Nodes} {
 			*rows = (*rows)[:min(len(*rows), *rowCount)]
 		}
-		top.SlowNodes = top.SlowNodes[:min(len(top.SlowNodes), *rowCount)]
+		top.SlowNodes, top.Throttled = top.SlowNodes[:min(len(top.SlowNodes), *rowCount)], top.Throttled[:min(len(top.Throttled), *rowCount)]
 		return options.printResult(command, top, formatTop(&top))
 	}
 	return command
@@ -65,6 +66,9 @@ func formatTop(top *telemetry.Top) string {
 		formatByteRate(top.Total.AppendedBytesPerSecond), formatByteRate(top.Total.FetchedBytesPerSecond), humanize.Comma(int64(top.AppendCount)))}
 	sections = append(sections, formatTraffic("TOPIC", top.Topics, top.Total), formatTraffic("PARTITION", top.Partitions, top.Total),
 		formatTraffic("USER", top.Users, top.Total), formatTraffic("NODE", top.Nodes, top.Total))
+	if len(top.Throttled) > 0 {
+		sections = append(sections, formatThrottled(top.Throttled))
+	}
 	if top.AppendCount > 0 {
 		sections = append(sections, formatAppendStages(top))
 	}
@@ -86,6 +90,14 @@ func formatTraffic(title string, traffic []telemetry.Traffic, total telemetry.Tr
 		}
 		share := (row.AppendedBytesPerSecond + row.FetchedBytesPerSecond) / max(total.AppendedBytesPerSecond+total.FetchedBytesPerSecond, 1e-9)
 		rows = append(rows, []any{name, formatByteRate(row.AppendedBytesPerSecond), formatByteRate(row.FetchedBytesPerSecond), formatShare(share)})
+	}
+	return formatTable(rows)
+}
+
+func formatThrottled(throttled []telemetry.Throttled) string {
+	rows := [][]any{{"THROTTLED", "CAUSE", "CLIENT_ID", "TOPIC", "WAITING"}}
+	for _, row := range throttled {
+		rows = append(rows, []any{cmp.Or(row.User, "(anonymous)"), row.Cause, row.ClientID, row.Topic, fmt.Sprintf("%.2f", row.WaitingConnections)})
 	}
 	return formatTable(rows)
 }

@@ -158,6 +158,7 @@ func buildTop(duration time.Duration, _ time.Time) telemetry.Top {
 		top.Topics, top.Nodes = append(top.Topics, newRow(fmt.Sprint("topic-", index), nil)), append(top.Nodes, newRow(formatHost(index+1), nil))
 		top.Partitions = append(top.Partitions, newRow(strings.Repeat("topic-", 1+index%2*40)+"0", new(int32(index))))
 		top.Users = append(top.Users, newRow(markupName, nil))
+		top.Throttled = append(top.Throttled, telemetry.Throttled{User: markupName, Cause: "quota", ClientID: markupName, WaitingConnections: 10 * share})
 		if index < 5 {
 			top.SlowNodes = append(top.SlowNodes, telemetry.SlowNode{Name: formatHost(7 + index), Share: share, Stages: slow})
 		}

@@ -94,10 +94,19 @@ declare namespace api {
     partitions: Traffic[];
     users: Traffic[];
     nodes: Traffic[];
+    throttled: Throttled[];
     append_count: number;
     typical_append: Stages;
     slow_append: Stages;
     slow_nodes: (Stages & { name: string; share: number })[];
+  }
+
+  interface Throttled {
+    user: string;
+    cause: string;
+    client_id?: string;
+    topic?: string;
+    waiting_connections: number;
   }
 
   interface Traffic {

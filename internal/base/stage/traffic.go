@@ -1,18 +1,27 @@
 package stage
 
-import "github.com/churnlog/churnlog/internal/base/identity"
+import (
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+)
 
 // Traffic has the bytes of appended and fetched record batches. The zero value is empty.
 type Traffic struct {
 	Partitions ByteTable[identity.GroupID]
 	// Users has the empty name for clients without a login.
 	Users ByteTable[string]
+	// Throttles has the sum of the waits of connections.
+	Throttles map[Throttle]time.Duration
 }
 
 // Add adds the bytes of other to t.
 func (t *Traffic) Add(other Traffic) {
 	t.Partitions.addTable(other.Partitions)
 	t.Users.addTable(other.Users)
+	for throttle, duration := range other.Throttles {
+		t.AddThrottle(throttle, duration)
+	}
 }
 
 // ByteTable has, for each Kind, a number of bytes by key. The zero value is empty.

@@ -52,6 +52,13 @@ func (r *Recorder) RecordBytes(kind stage.Kind, groupID identity.GroupID, sizeBy
 	r.traffic.Partitions.AddBytes(groupID, kind, uint64(sizeBytes))
 }
 
+// RecordThrottle adds the time for which one connection must wait.
+func (r *Recorder) RecordThrottle(throttle stage.Throttle, duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.traffic.AddThrottle(throttle, duration)
+}
+
 // RecordTraces ends the stage.Respond of requests that user has sent, and records them.
 func (r *Recorder) RecordTraces(user string, traces []Trace) {
 	now := time.Since(epoch)

@@ -62,6 +62,11 @@ func (t *Trace) endStage(ended stage.Stage, endedAt time.Duration) {
 	}
 }
 
+// MeasureLatency returns the time until now without the intentional stages. The current stage must be none of those.
+func (t *Trace) MeasureLatency(now time.Time) time.Duration {
+	return t.durations.GetLatency() + now.Sub(epoch) - t.stageStartedAt
+}
+
 // SetPartition names the partition that contributed most to the latency.
 func (t *Trace) SetPartition(groupID identity.GroupID) { t.groupID = groupID }
 

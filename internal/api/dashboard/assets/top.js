@@ -38,6 +38,20 @@ const NAME_COLUMNS = {
   nodes: { title: "Node", getValue: (row) => row.name, render: createNodeLink },
 };
 
+/** @type {Column<api.Throttled>[]} */
+const THROTTLE_COLUMNS = [
+  { title: "User", getValue: (row) => row.user || "(anonymous)" },
+  { title: "Cause", getValue: (row) => row.cause },
+  { title: "Client ID", getValue: (row) => row.client_id || NO_VALUE },
+  { title: "Topic", getValue: (row) => row.topic || NO_VALUE },
+  {
+    title: "Waiting connections",
+    isNumeric: true,
+    getValue: (row) => row.waiting_connections,
+    render: (row) => row.waiting_connections.toFixed(2),
+  },
+];
+
 /** @type {Column<StageRow>[]} */
 const STAGE_COLUMNS = [
   { title: "Appends", getValue: (row) => row.name, render: (row) => (row.isNode ? createNodeLink(row) : row.name) },
@@ -104,6 +118,11 @@ export function createTopPage() {
   });
   const emptyText = "No node has reported records in this time.";
   const stageTable = new Table("Slow appends", STAGE_COLUMNS, { sortTitle: "Share of the slowest", emptyText });
+  const throttleTable = new Table("Throttled clients", THROTTLE_COLUMNS, {
+    sortTitle: "Waiting connections",
+    rowsPerPage: 5,
+    emptyText: "No client was throttled in this time.",
+  });
   const kinds = /** @type {(keyof typeof NAME_COLUMNS)[]} */ (Object.keys(NAME_COLUMNS));
   const tables = kinds.map((kind) => {
     const options = { sortTitle: "Share", rowsPerPage: 5, emptyText };
@@ -127,6 +146,7 @@ export function createTopPage() {
     );
     updateChildren(caption, `Means from ${formatTime(top.start_ms)} to ${formatTime(top.end_ms)}`);
     stageTable.setRows(top.append_count ? listStageRows(top) : []);
+    throttleTable.setRows(top.throttled);
     kinds.forEach((kind, index) => {
       tables[index].setRows(top[kind].map((row) => ({ ...row, share: sumRates(row) / (sumRates(top.total) || 1) })));
     });
@@ -137,8 +157,13 @@ export function createTopPage() {
       createCard("Traffic", ranges, figures, caption),
       stageTable.element,
       createElement("div", { class: "pairs" }, ...tables.map((table) => table.element)),
+      throttleTable.element,
     ],
-    tables: { filter: stageTable, ...Object.fromEntries(kinds.map((kind, index) => [kind, tables[index]])) },
+    tables: {
+      filter: stageTable,
+      throttled: throttleTable,
+      ...Object.fromEntries(kinds.map((kind, index) => [kind, tables[index]])),
+    },
     update(newContent) {
       content = newContent;
       render();

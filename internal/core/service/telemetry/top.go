@@ -27,6 +27,8 @@ type Top struct {
 	Partitions []Traffic `json:"partitions"`
 	Users      []Traffic `json:"users"`
 	Nodes      []Traffic `json:"nodes"`
+	// Throttled has the longest waits first.
+	Throttled []Throttled `json:"throttled"`
 
 	// AppendCount is the number of Produce requests.
 	AppendCount uint64 `json:"append_count"`
@@ -97,7 +99,7 @@ func (h *UsageHistory) Summarize(duration time.Duration, endTime time.Time) Top 
 	top := Top{
 		StartUnixMillis: start.getEnd().UnixMilli(), EndUnixMillis: end.getEnd().UnixMilli(), Total: describeBytes("", u.TotalBytes),
 		Topics: listRows(u.Topics), Partitions: listRows(u.Partitions), Users: listRows(u.Users), Nodes: listRows(u.Nodes),
-		AppendCount: u.Appends.countRequests(), SlowNodes: u.describeSlowNodes(),
+		AppendCount: u.Appends.countRequests(), SlowNodes: u.describeSlowNodes(), Throttled: u.Throttles.listRows(seconds),
 		TypicalAppend: describeStages(appends.ComputeMean(0.4, 0.6)), SlowAppend: describeStages(appends.ComputeMean(slowQuantile, 1)),
 	}
 	for index := range top.Partitions {

@@ -35,6 +35,7 @@ type usage struct {
 	TotalBytes  byteCounts            `cbor:"5,keyasint"`
 	Appends     stageTable            `cbor:"6,keyasint"`
 	NodeAppends map[string]stageTable `cbor:"7,keyasint"`
+	Throttles   throttleTable         `cbor:"8,keyasint,omitempty"`
 }
 
 // byteCounts is indexed by stage.Kind.
@@ -211,7 +212,7 @@ func measureUsage(nodeName string, view *metadata.View, traffic stage.Traffic, a
 			u.Partitions.addBytes(topic.Name+"/"+strconv.Itoa(int(group.Partition)), byGroup[groupID])
 		}
 	}
-	u.Users = sumKinds(traffic.Users)
+	u.Users, u.Throttles = sumKinds(traffic.Users), newThrottleTable(traffic.Throttles)
 	u.Nodes, u.NodeAppends = byteTable{nodeName: u.TotalBytes}, map[string]stageTable{nodeName: newStageTable(appends)}
 	u.truncateTables(maxReportedRowCount)
 	return u
@@ -223,6 +224,7 @@ func (u *usage) add(other *usage) {
 	u.Partitions.addTable(other.Partitions)
 	u.Users.addTable(other.Users)
 	u.Nodes.addTable(other.Nodes)
+	u.Throttles.addTable(other.Throttles)
 	u.TotalBytes = u.TotalBytes.add(other.TotalBytes)
 	u.Appends.addTable(other.Appends)
 	if u.NodeAppends == nil {
@@ -248,5 +250,6 @@ func (u *usage) listSlowNodes() []string {
 func (u *usage) truncateTables(maxSharedCount int) {
 	u.Topics, u.Users = selectRows(u.Topics, u.Topics.listNames(maxSharedCount)), selectRows(u.Users, u.Users.listNames(maxSharedCount))
 	u.Partitions, u.Nodes = selectRows(u.Partitions, u.Partitions.listNames(MaxRowCount)), selectRows(u.Nodes, u.Nodes.listNames(MaxRowCount))
+	u.Throttles = selectRows(u.Throttles, u.Throttles.listNames(maxSharedCount))
 	u.NodeAppends = selectRows(u.NodeAppends, u.listSlowNodes())
 }
