@@ -1,67 +1,43 @@
 package controller
 
 import (
-	"maps"
-
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/radix"
 )
 
-const (
-	loadShardCount = 256
-	// loadRunLength consecutive groups share a shard, because the partitions of a new topic report together.
-	loadRunLength = 64
-)
-
-// loadSnapshot is an immutable copy of a loadTable, which any goroutine may read.
-type loadSnapshot [loadShardCount]map[identity.GroupID]groupLoad
-
-func getLoadShard(groupID identity.GroupID) int { return int(groupID / loadRunLength % loadShardCount) }
-
-func (s *loadSnapshot) getLoad(groupID identity.GroupID) (load groupLoad, isKnown bool) {
-	load, isKnown = s[getLoadShard(groupID)][groupID]
-	return load, isKnown
-}
-
-// loadTable has the load of each group. A snapshot shares its shards until the next write to each.
+// loadTable has the load of each group that has reported.
 type loadTable struct {
-	shards  loadSnapshot
-	isOwned [loadShardCount]bool
+	loads radix.Table[identity.GroupID, groupLoad]
 }
 
 // getLoad returns zero for a group that has not reported.
 func (t *loadTable) getLoad(groupID identity.GroupID) groupLoad {
-	load, _ := t.shards.getLoad(groupID)
+	load, _ := t.findLoad(groupID)
 	return load
 }
 
-func (t *loadTable) setLoad(groupID identity.GroupID, load groupLoad) {
-	t.ownShard(getLoadShard(groupID))[groupID] = load
+func (t *loadTable) findLoad(groupID identity.GroupID) (load groupLoad, isKnown bool) {
+	if stored, exists := t.loads.Get(groupID); exists {
+		return *stored, true
+	}
+	return groupLoad{}, false
 }
 
-func (t *loadTable) deleteLoad(groupID identity.GroupID) {
-	delete(t.ownShard(getLoadShard(groupID)), groupID)
-}
+func (t *loadTable) setLoad(groupID identity.GroupID, load groupLoad) { t.loads.Put(groupID, &load) }
+
+func (t *loadTable) deleteLoad(groupID identity.GroupID) { t.loads.Put(groupID, nil) }
 
 func (t *loadTable) deleteLoadsIf(isRetired func(identity.GroupID) bool) {
-	for _, shard := range t.shards {
-		for groupID := range shard {
-			if isRetired(groupID) {
-				t.deleteLoad(groupID)
-			}
+	for groupID := range t.loads.All() {
+		if isRetired(groupID) {
+			t.deleteLoad(groupID)
 		}
 	}
 }
 
-func (t *loadTable) ownShard(index int) map[identity.GroupID]groupLoad {
-	if !t.isOwned[index] {
-		shared := t.shards[index]
-		t.shards[index], t.isOwned[index] = make(map[identity.GroupID]groupLoad, len(shared)), true
-		maps.Copy(t.shards[index], shared)
-	}
-	return t.shards[index]
-}
-
-func (t *loadTable) takeSnapshot() *loadSnapshot {
-	t.isOwned = [loadShardCount]bool{}
-	return new(t.shards)
+// takeSnapshot returns an immutable copy, which any goroutine may read.
+func (t *loadTable) takeSnapshot() *loadTable {
+	snapshot := *t
+	t.loads = t.loads.Clone()
+	return &snapshot
 }

@@ -39,7 +39,7 @@ func (c *Controller) capturePlacementInput() placement.Input {
 		ControllerLeaderID: c.config.NodeID,
 		GetNodeStatus:      func(nodeID identity.NodeID) placement.NodeStatus { return nodes[nodeID] },
 		GetGroupLoad: func(groupID identity.GroupID) placement.GroupLoad {
-			load, isKnown := loads.getLoad(groupID)
+			load, isKnown := loads.findLoad(groupID)
 			load.IsUnknown, load.SteadyTime = !isKnown, now.Sub(load.steadySince)
 			if remaining, isCopying := remainingBytes[groupID]; isCopying {
 				load.CopiedBytes = max(0, load.SizeBytes-remaining)

@@ -40,7 +40,6 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		changes:           changeLog{{isInitial: true}},
 		nodes:             newTable[identity.NodeID, *Node](cmp.Less),
 		topics:            newTable[identity.Token, *Topic](isTokenLess),
-		groups:            groupTable{}.clone(),
 		users:             newTable[string, *account.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
@@ -61,7 +60,7 @@ func (v *View) newSuccessor() *View {
 		Settings:           v.Settings,
 		nodes:              v.nodes.clone(),
 		topics:             v.topics.clone(),
-		groups:             v.groups.clone(),
+		groups:             v.groups.Clone(),
 		users:              v.users.clone(),
 		acls:               v.acls,
 		quotas:             v.quotas,
@@ -121,14 +120,14 @@ func (v *View) putGroup(group Group) {
 	if !exists {
 		addCount(v.topicGroupCounts, group.TopicID, 1)
 	}
-	v.groups.put(group.ID, &group)
+	v.groups.Put(group.ID, &group)
 	v.indexGroup(group.ID, previous, group)
 }
 
 func (v *View) dropGroup(id identity.GroupID) {
 	if group, exists := v.GetGroup(id); exists {
 		addCount(v.topicGroupCounts, group.TopicID, -1)
-		v.groups.put(id, nil)
+		v.groups.Put(id, nil)
 		v.indexGroup(id, group, Group{})
 	}
 }

@@ -41,7 +41,7 @@ func (v *View) checkTopicReferences(id identity.Token) error {
 	topic, _ := v.GetTopicByID(id)
 	unlistedCount, _ := v.topicGroupCounts.get(id)
 	for partition, groupID := range topic.Groups {
-		if group, exists := v.groups.get(groupID); exists && group.TopicID == id && int(group.Partition) == partition {
+		if group, exists := v.groups.Get(groupID); exists && group.TopicID == id && int(group.Partition) == partition {
 			unlistedCount--
 		}
 	}

@@ -89,7 +89,7 @@ func (t *transaction) buildDelta() *Delta {
 	delta := &Delta{FormatVersion: FormatVersion, ClusterID: t.ClusterID, Version: t.Version, Counters: t.Counters}
 	delta.Nodes, delta.DeletedNodes = collectChanges(t.changedNodes, cmp.Compare, t.nodes.get)
 	delta.Topics, delta.DeletedTopics = collectChanges(t.changedTopics, compareTokens, t.topics.get)
-	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups.get)
+	delta.Groups, delta.DeletedGroups = collectChanges(t.changedGroups, cmp.Compare, t.groups.Get)
 	delta.Users, delta.DeletedUsers = collectChanges(t.changedUsers, cmp.Compare, t.users.get)
 	delta.ACLs, delta.DeletedACLs = t.acls.ListChanges(t.previous.acls)
 	delta.Quotas = t.quotas.ListChanges(t.previous.quotas)

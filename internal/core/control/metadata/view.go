@@ -8,6 +8,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/quota"
+	"github.com/churnlog/churnlog/internal/base/radix"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -53,7 +54,7 @@ type View struct {
 
 	nodes  table[identity.NodeID, *Node]
 	topics table[identity.Token, *Topic]
-	groups groupTable
+	groups radix.Table[identity.GroupID, Group]
 	users  table[string, *account.User]
 	acls   *acl.Table
 	quotas *quota.Table
@@ -154,7 +155,7 @@ func (v *View) Topics() iter.Seq[Topic] { return iterateRows(v.topicsByName) }
 
 // GetGroup returns the group with the given ID.
 func (v *View) GetGroup(id identity.GroupID) (Group, bool) {
-	if group, exists := v.groups.get(id); exists {
+	if group, exists := v.groups.Get(id); exists {
 		return *group, true
 	}
 	return Group{}, false
@@ -162,8 +163,17 @@ func (v *View) GetGroup(id identity.GroupID) (Group, bool) {
 
 // Groups yields all groups by ascending ID.
 func (v *View) Groups() iter.Seq[Group] {
-	return func(yield func(Group) bool) { v.groups.root.visitGroups(yield) }
+	return func(yield func(Group) bool) {
+		for _, group := range v.groups.All() {
+			if !yield(*group) {
+				return
+			}
+		}
+	}
 }
+
+// SharedGroups is Groups without copies. The caller must not modify a row.
+func (v *View) SharedGroups() iter.Seq[*Group] { return v.groups.Values() }
 
 // HasCreatingGroups reports whether IsCreating holds for any group.
 func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
@@ -172,7 +182,7 @@ func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
 func (v *View) CountMoves() int { return v.movingGroupCount }
 
 // CountGroups returns the number of groups, internal ones included.
-func (v *View) CountGroups() int { return v.groups.count }
+func (v *View) CountGroups() int { return v.groups.Len() }
 
 // GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
 func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
@@ -182,7 +192,7 @@ func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
 func (v *View) iterateGroupsOfNode(index table[nodeGroupKey, struct{}], id identity.NodeID) iter.Seq[Group] {
 	return func(yield func(Group) bool) {
 		for key := range index.ascendFrom(nodeGroupKey{nodeID: id}) {
-			if group, _ := v.groups.get(key.groupID); key.nodeID != id || !yield(*group) {
+			if group, _ := v.groups.Get(key.groupID); key.nodeID != id || !yield(*group) {
 				return
 			}
 		}
@@ -222,7 +232,7 @@ func (v *View) IsNodeRetired(id identity.NodeID) bool {
 
 // IsGroupRetired is the equivalent of IsNodeRetired for a group.
 func (v *View) IsGroupRetired(id identity.GroupID) bool {
-	_, exists := v.groups.get(id)
+	_, exists := v.groups.Get(id)
 	return id <= v.LastGroupID && !exists
 }
 

@@ -127,21 +127,22 @@ func (p *clusterModel) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 func (p *clusterModel) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 	groups := make([]group, 0, p.view.CountGroups())
 	p.groups = make([]*group, 0, cap(groups))
-	var topic metadata.Topic
-	for row := range p.view.Groups() {
-		if topic.Name == "" || topic.ID != row.TopicID {
-			topic, _ = p.view.GetTopicByID(row.TopicID)
-		}
-		if topic.IsDeleting {
-			continue // sealing needs the same quorum as a move, and frees all replicas
-		}
-		t := p.getTopic(row.TopicID)
-		if t.replicaCount == 0 {
-			t.replicaCount = p.resizeTopic(topic)
+	var topicRow metadata.Topic
+	var t *topic
+	members := make([]*node, 0, p.countMemberSlots())
+	for row := range p.view.SharedGroups() {
+		if t == nil || topicRow.ID != row.TopicID {
+			if topicRow, _ = p.view.GetTopicByID(row.TopicID); topicRow.IsDeleting {
+				t = nil
+				continue // sealing needs the same quorum as a move, and frees all replicas
+			}
+			if t = p.getTopic(row.TopicID, len(topicRow.Groups)*len(row.Voters)); t.replicaCount == 0 {
+				t.replicaCount, t.groups = p.resizeTopic(topicRow), make([]*group, 0, len(topicRow.Groups))
+			}
 		}
 		groups = append(groups, group{
-			topic: t, isInternal: topic.IsInternal(), targetVoterCount: t.replicaCount, GroupLoad: getLoad(row.ID), row: row,
-			hasRemoteStorage: topic.Settings.Remote.IsEnabled,
+			topic: t, isInternal: topicRow.IsInternal(), targetVoterCount: t.replicaCount, GroupLoad: getLoad(row.ID), row: row,
+			hasRemoteStorage: topicRow.Settings.Remote.IsEnabled,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {
@@ -149,13 +150,21 @@ func (p *clusterModel) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 		}
 		p.hasUnknownLoad = p.hasUnknownLoad || g.IsUnknown && !row.IsCreating
 		g.topic.totalReplicaCount += len(row.Voters)
+		end := len(members) + len(row.Voters)
+		g.members, members = members[len(members):end:end], members[:end]
 		p.loadMembers(g)
 		p.groups, g.topic.groups = append(p.groups, g), append(g.topic.groups, g)
 	}
 }
 
+func (p *clusterModel) countMemberSlots() (count int) {
+	for _, n := range p.nodes {
+		count += p.view.CountReplicas(n.id)
+	}
+	return count
+}
+
 func (p *clusterModel) loadMembers(g *group) {
-	g.members = make([]*node, len(g.row.Voters))
 	g.quorumMargin = -(len(g.members)/2 + 1)
 	for i, voter := range g.row.Voters {
 		g.members[i] = p.nodesByID[voter.NodeID]

@@ -62,7 +62,7 @@ func (p *creator) placeGroups(topicID identity.Token, groupCount, replicaCount i
 	}
 	p.fixGroups()
 	p.computeShares(groupCount * replicaCount)
-	t := p.getTopic(topicID)
+	t := p.getTopic(topicID, groupCount*replicaCount)
 	t.totalReplicaCount += groupCount * replicaCount
 	newGroups := make([]*group, groupCount)
 	targets := p.newRing(replicaCount)
@@ -128,7 +128,7 @@ func (p *creator) countNewGroupTargets(voterCount int) int {
 }
 
 func newGroup(t *topic, voterCount int) *group {
-	return &group{topic: t, targetVoterCount: voterCount, isNew: true, isMovable: true, isTransferable: true}
+	return &group{topic: t, targetVoterCount: voterCount, isNew: true, isMovable: true, isTransferable: true, row: &metadata.Group{}}
 }
 
 // placeNewGroup requires that countNewGroupTargets is at least replicaCount.

@@ -34,16 +34,16 @@ func BenchmarkDenseRebuild(b *testing.B) {
 			c := newDenseCluster(b, shape[0], shape[1], 2000)
 			runPhase := func(name string) {
 				var total, longest time.Duration
-				planCount, operationCount := 0, 0
+				planCount, operationCount, moveCount := 0, 0, 0
 				for isEmpty := false; !isEmpty; planCount++ {
 					startTime := time.Now()
 					plan := PlanChanges(c.getInput())
 					total, longest, isEmpty = total+time.Since(startTime), max(longest, time.Since(startTime)), plan.IsEmpty()
-					operationCount += len(plan.Operations)
+					operationCount, moveCount = operationCount+len(plan.Operations), moveCount+len(plan.ListPendingMoves())-len(plan.BlockedMoves)
 					c.applyOperations(plan.Operations...)
 					c.reportGroups(1)
 				}
-				b.Logf("%s: %d plans with %d operations in %v, the longest in %v", name, planCount, operationCount, total, longest)
+				b.Logf("%s: %d plans with %d operations (%d moves) in %v, the longest in %v", name, planCount, operationCount, moveCount, total, longest)
 			}
 			for b.Loop() {
 				runPhase("creation")

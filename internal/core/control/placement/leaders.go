@@ -19,7 +19,7 @@ func (p leaderPlanner) chooseLeader(g *group) *node {
 			choice.offerCandidate(n, rank{
 				penalizeIf(n.lacksStoreOf(g)), penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()),
 				penalizeIf(!p.traffic.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
-				int64(g.topic.shares[n].leaderCount), int64(n.leaderCount), int64(n.leaderLoad),
+				int64(g.topic.countLeaders(n)), int64(n.leaderCount), int64(n.leaderLoad),
 			})
 		}
 	}

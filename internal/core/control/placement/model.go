@@ -175,7 +175,7 @@ type group struct {
 	disconnectedVoters []*node
 	needsWorkingLink   bool
 	GroupLoad
-	row metadata.Group
+	row *metadata.Group
 }
 
 // mayHaveQuorum reports whether a majority of the voters runs, healthy or not, and is not cut off from the others.

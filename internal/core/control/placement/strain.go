@@ -77,7 +77,7 @@ func (p leaderPlanner) transferToUnstrainedNode(g *group) {
 	for _, n := range g.members {
 		isEligible := g.isWarm && n.warmLeaderCount == 0 || p.traffic.acceptsLeadership(n, g)
 		if n != g.leader && isEligible && g.canRebalanceTo(n) {
-			choice.offerCandidate(n, rank{penalizeIf(!n.HasHeadroom), int64(g.topic.shares[n].leaderCount) * penalizeIf(!g.isWarm), int64(n.leaderLoad)})
+			choice.offerCandidate(n, rank{penalizeIf(!n.HasHeadroom), int64(g.topic.countLeaders(n)) * penalizeIf(!g.isWarm), int64(n.leaderLoad)})
 		}
 	}
 	if choice.isFound {

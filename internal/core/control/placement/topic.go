@@ -8,36 +8,63 @@ import (
 // topic holds what the groups of one topic add to each node. Topics differ in load and size,
 // so equal totals are not enough: replicas and leaders are also even within each topic.
 type topic struct {
-	shares map[*node]topicShare
-	groups []*group
+	// Either denseShares has the share of each node by its index, or sparseShares has those that are not zero.
+	denseShares  []topicShare
+	sparseShares map[*node]topicShare
+	groups       []*group
 	// replicaCount is that of each group, as planned.
 	replicaCount int
 	// totalReplicaCount includes the replicas that are about to be created.
 	totalReplicaCount int
 }
 
-type topicShare struct{ replicaCount, leaderCount int }
+type topicShare struct{ replicaCount, leaderCount int32 }
 
-func (p *clusterModel) getTopic(id identity.Token) *topic {
-	if p.topics[id] == nil {
-		p.topics[id] = &topic{shares: map[*node]topicShare{}}
+// maxDenseSharesPerReplica bounds the memory of topic.denseShares.
+const maxDenseSharesPerReplica = 16
+
+// getTopic takes the number of replicas that the topic will have, if it is new.
+func (p *clusterModel) getTopic(id identity.Token, expectedReplicaCount int) *topic {
+	t := p.topics[id]
+	if t == nil {
+		if t = new(topic); len(p.nodes) <= maxDenseSharesPerReplica*expectedReplicaCount {
+			t.denseShares = make([]topicShare, len(p.nodes))
+		} else {
+			t.sparseShares = map[*node]topicShare{}
+		}
+		p.topics[id] = t
 	}
-	return p.topics[id]
+	return t
 }
 
+func (t *topic) getShare(n *node) topicShare {
+	if t.denseShares != nil {
+		return t.denseShares[n.index]
+	}
+	return t.sparseShares[n]
+}
+
+func (t *topic) countReplicas(n *node) int { return int(t.getShare(n).replicaCount) }
+
+func (t *topic) countLeaders(n *node) int { return int(t.getShare(n).leaderCount) }
+
 func (t *topic) addShare(n *node, replicaCount, leaderCount int) {
-	share := t.shares[n]
-	t.shares[n] = topicShare{share.replicaCount + replicaCount, share.leaderCount + leaderCount}
+	share := t.getShare(n)
+	if share = (topicShare{share.replicaCount + int32(replicaCount), share.leaderCount + int32(leaderCount)}); t.denseShares != nil {
+		t.denseShares[n.index] = share
+	} else {
+		t.sparseShares[n] = share
+	}
 }
 
 // getReplicaSurplus returns how many more replicas of t are on a than on b.
 func (t *topic) getReplicaSurplus(a, b *node) int {
-	return t.shares[a].replicaCount - t.shares[b].replicaCount
+	return t.countReplicas(a) - t.countReplicas(b)
 }
 
 // getLeaderSurplus returns how many more groups of t are led by a than by b.
 func (t *topic) getLeaderSurplus(a, b *node) int {
-	return t.shares[a].leaderCount - t.shares[b].leaderCount
+	return t.countLeaders(a) - t.countLeaders(b)
 }
 
 // improvesLeaderBalance reports whether passing a leadership of t from donor to receiver makes
@@ -56,7 +83,7 @@ func (p *clusterModel) getTopicSlack(t *topic) int {
 func (p *clusterModel) getTopicExcess(t *topic, n *node) int64 {
 	limit := max(0, n.zone.share-2+p.slack)*t.totalReplicaCount/p.totalReplicaCount + p.getTopicSlack(t)
 	// Without slack, every node must reach the limit before another exceeds it, or a second move would follow.
-	return int64(max(min(0, p.slack-1), t.shares[n].replicaCount-limit))
+	return int64(max(min(0, p.slack-1), t.countReplicas(n)-limit))
 }
 
 // balanceTopics moves replicas until no node has more of a topic than another by over 1 plus
@@ -80,13 +107,13 @@ func (p balancer) balanceTopics() {
 // findTopicReceiver returns a node that would make the topic of g more even by taking its replica from donor, or nil.
 func (p balancer) findTopicReceiver(g *group, donor *node, minCounts minCountCache) *node {
 	var choice selection[*node]
-	maxCount := g.topic.shares[donor].replicaCount - 2 - p.getTopicSlack(g.topic)
+	maxCount := g.topic.countReplicas(donor) - 2 - p.getTopicSlack(g.topic)
 	for _, z := range p.zones {
 		if maxCount < 0 || minCounts.getMinCount(g.topic, z) > maxCount || !g.keepsSpread(donor, z) {
 			continue
 		}
 		for _, n := range z.nodes {
-			if count := g.topic.shares[n].replicaCount; count <= maxCount && (g.isNew || !n.awaitsDrain()) && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) && p.builder.canReceive(n) {
+			if count := g.topic.countReplicas(n); count <= maxCount && (g.isNew || !n.awaitsDrain()) && !g.hasMember(n) && p.disks.acceptsOptionalMove(n, g) && p.builder.canReceive(n) {
 				choice.offerCandidate(n, rank{int64(count), int64(n.countReplicas())})
 			}
 		}
@@ -109,7 +136,7 @@ func (c minCountCache) getMinCount(t *topic, z *zone) int {
 		minCount = t.totalReplicaCount
 		for _, n := range z.nodes {
 			if n.isTarget {
-				minCount = min(minCount, t.shares[n].replicaCount)
+				minCount = min(minCount, t.countReplicas(n))
 			}
 		}
 		c[topicZone{t, z}] = minCount
