@@ -113,6 +113,7 @@ func (p *clusterModel) openMove(g *group, source, target *node, reason metadata.
 	g.plannedMove = &metadata.OpenMove{
 		GroupID: g.row.ID, Add: target.getID(), Remove: source.getID(), Reason: reason, IsRefill: p.builder.isRefillTarget(target),
 	}
+	p.builder.hasRequiredMoves = p.builder.hasRequiredMoves || g.canRetarget(target)
 	p.builder.emitOperation(metadata.Operation{OpenMove: g.plannedMove})
 }
 

@@ -23,6 +23,8 @@ type planBuilder struct {
 	// hasOpenMoves and openRepairCount include planned moves.
 	hasOpenMoves                      bool
 	openRepairCount, plannedMoveCount int
+	// hasRequiredMoves means that the plan opens a move that group.canRetarget may accept.
+	hasRequiredMoves bool
 	// hasBacklog means that a limit postponed a move that outranks balancing.
 	hasBacklog     bool
 	blockerIndexes map[blockerKey]int

@@ -107,7 +107,7 @@ func (p balancer) pullReplica(receiver *node) bool {
 	fullest := choice.best.donor
 	minDonorCount = max(minDonorCount, fullest.countReplicas()-p.slack)
 	for _, peer := range receiver.peers {
-		if peer != fullest && peer.isInService() && peer.countReplicas() >= minDonorCount {
+		if peer != fullest && peer.isInService() && peer.countReplicas() >= minDonorCount && p.mayOutrank(peer, &choice) {
 			p.offerDonations(&choice, peer, receiver)
 		}
 	}
@@ -116,6 +116,12 @@ func (p balancer) pullReplica(receiver *node) bool {
 	}
 	p.openMove(choice.best.group, choice.best.donor, receiver, metadata.ReasonRebalance)
 	return true
+}
+
+// mayOutrank is false if a donation of peer would lose by the first four criteria of offerDonations.
+func (p balancer) mayOutrank(peer *node, choice *selection[donation]) bool {
+	best := rank{penalizeIf(!p.builder.canSend(peer)), penalizeIf(!p.builder.hasRequiredMoves), 0, -int64(peer.countReplicas())}
+	return slices.Compare(best[:4], choice.rank[:4]) <= 0
 }
 
 func (p balancer) offerDonations(choice *selection[donation], donor, receiver *node) {
