@@ -102,6 +102,7 @@ func TestSettingsAreChangedOneByOne(t *testing.T) {
 	}
 	expected := admin.Settings{TransferConcurrency: 2, DiskLimitPercent: 80, DefaultPartitionCount: 3, DefaultRetentionMillis: 86_400_000}
 	require.Equal(t, expected, requireDocument[admin.Settings](shell, "config get"))
+	shell.requireExit(exitSuccess, "config set disk-limit 95%") // the host's disk may be too full for a topic under the lower limit
 	created := requireDocument[admin.Topic](shell, "topic create events")
 	require.Equal(t, []int64{3, 86_400_000}, []int64{int64(created.PartitionCount), created.RetentionMillis})
 	created = requireDocument[admin.Topic](shell, "topic create __unlimited --partitions 1 --retention-time 0")
