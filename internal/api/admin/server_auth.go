@@ -52,20 +52,25 @@ func getCaller(request *http.Request) *caller {
 	return client
 }
 
-// authorize asks the controller for newer rules before it denies. If that does not answer, the known rules decide.
+// authorize asks the controller for newer rules before it denies. Without an answer the error is retryable.
 func (c *caller) authorize(request *http.Request, permission access.Permission, resourceName string) error {
 	if c == nil || permission == (access.Permission{}) || c.session.Authorize(permission, resourceName) == nil {
 		return nil
 	}
+	var syncErr error
 	if permission != access.AdministerCluster {
 		ctx, cancel := context.WithTimeout(request.Context(), ruleSyncTimeout)
 		defer cancel()
-		_ = c.authenticator.SyncACLs(ctx)
+		syncErr = c.authenticator.SyncACLs(ctx)
 	}
-	if err := c.session.Authorize(permission, resourceName); err != nil {
+	switch err := c.session.Authorize(permission, resourceName); {
+	case err == nil:
+		return nil
+	case syncErr != nil:
+		return fmt.Errorf("%w: %s %w, and the controller did not confirm that no newer ACL permits it", errcode.ErrUnavailable, request.Pattern, err)
+	default:
 		return fmt.Errorf("%w: %s %w", auth.ErrPermissionDenied, request.Pattern, err)
 	}
-	return nil
 }
 
 func (c *caller) mayList(permission access.Permission, resourceName string) bool {

@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/acl"
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/access"
 	"github.com/churnlog/churnlog/internal/platform/auth"
@@ -20,8 +23,8 @@ import (
 // A denied resource gets its own error code, and the request has no effect on it. resolveTargets
 // authorizes partitions, groupCall.executeRequest consumer groups, and the other handlers their own resources.
 //
-// Clients take a denial as final, so the node first asks the controller for newer rules. A connection
-// ends once a rule revokes a permission that it has used; see access.Session.
+// Clients take a denial as final, so the node first asks the controller for newer rules, and without an answer
+// refuses with a code that they retry. A connection ends once a rule revokes a permission that it has used; see access.Session.
 
 // ruleSyncTimeout limits the wait until the rules that cause a denial are durable.
 const ruleSyncTimeout = 2 * time.Second
@@ -33,6 +36,28 @@ var denialCodes = map[acl.ResourceType]*kerr.Error{
 	acl.TransactionalID: kerr.TransactionalIDAuthorizationFailed,
 }
 
+// errUnconfirmedDenial replaces a denial by rules that may be outdated.
+var errUnconfirmedDenial = fmt.Errorf("the controller did not confirm that no newer ACL permits the request: %w", errcode.ErrUnavailable)
+
+// getRetriableKind returns the code of errUnconfirmedDenial that clients retry for one resource of an API.
+func getRetriableKind(key kmsg.Key, resourceType acl.ResourceType) *kerr.Error {
+	switch {
+	case slices.Contains([]kmsg.Key{kmsg.Produce, kmsg.Fetch, kmsg.ListOffsets, kmsg.OffsetForLeaderEpoch, kmsg.DeleteRecords, kmsg.DescribeProducers}, key):
+		return kerr.NotLeaderForPartition
+	case key == kmsg.Metadata:
+		return kerr.LeaderNotAvailable
+	case key == kmsg.FindCoordinator:
+		return kerr.CoordinatorNotAvailable
+	case key == kmsg.OffsetFetch && resourceType == acl.Topic:
+		return kerr.UnstableOffsetCommit
+	case resourceType == acl.Group, resourceType == acl.TransactionalID,
+		slices.Contains([]kmsg.Key{kmsg.InitProducerID, kmsg.OffsetCommit, kmsg.TxnOffsetCommit, kmsg.OffsetDelete, kmsg.AddPartitionsToTxn}, key):
+		return kerr.CoordinatorLoadInProgress
+	default:
+		return kerr.RequestTimedOut
+	}
+}
+
 // authorizer applies Config.AccessPolicy to the resources of one call. It is safe for concurrent use.
 type authorizer struct {
 	client *connection
@@ -42,6 +67,8 @@ type authorizer struct {
 	ruleSync sync.Once
 	// hasSyncedRules and hasDenied serve the log, which has one line per call.
 	hasSyncedRules, hasDenied atomic.Bool
+	// mayLackRules means that the controller did not answer syncRules.
+	mayLackRules atomic.Bool
 }
 
 // setPrincipal completes the login.
@@ -66,7 +93,8 @@ func (a *authorizer) syncRules() {
 	a.ruleSync.Do(func() {
 		defer a.hasSyncedRules.Store(true)
 		if server := a.client.server; server.config.Authenticator != nil {
-			if _, isCurrent := server.views.syncView(a.client.closeContext); isCurrent {
+			_, isCurrent := server.views.syncView(a.client.closeContext)
+			if a.mayLackRules.Store(!isCurrent); isCurrent {
 				ctx, cancel := context.WithTimeout(a.client.closeContext, ruleSyncTimeout)
 				defer cancel()
 				_ = server.config.Authenticator.SyncACLs(ctx) // the view is current in any case
@@ -112,12 +140,27 @@ func (a *authorizer) authorizePermission(permission access.Permission, resourceN
 	if err == nil {
 		return refusal{}
 	}
+	if a.mayLackRules.Load() && permission != access.AdministerCluster {
+		return newRefusal(getRetriableKind(a.api.key, permission.ResourceType), "%s %v: %v", a.api.key.Name(), err, errUnconfirmedDenial)
+	}
 	denial := newRefusal(denialCodes[permission.ResourceType], "%v: %s %v", auth.ErrPermissionDenied, a.api.key.Name(), err)
 	if a.hasSyncedRules.Load() && !a.hasDenied.Swap(true) {
 		c.server.config.Logger.Warn("refused a Kafka request", "client_address", c.socket.RemoteAddr().String(),
 			"resource", resourceName[:min(len(resourceName), acl.MaxNameBytes)], "error", *denial.message)
 	}
 	return denial
+}
+
+// checkPermission is authorizePermission for a caller that translates errors. It returns denialErr for a final denial.
+func (a *authorizer) checkPermission(permission access.Permission, resourceName string, denialErr error) error {
+	switch a.authorizePermission(permission, resourceName).code {
+	case 0:
+		return nil
+	case denialCodes[permission.ResourceType].Code:
+		return denialErr
+	default:
+		return errUnconfirmedDenial
+	}
 }
 
 // listOperations returns the operations that the user may perform on a resource, as bits by their codes.

@@ -104,10 +104,7 @@ func (g *groupCall) authorizeGroup(groupName string) error {
 	if permission == access.WriteTransactionalID {
 		permission = access.ReadGroup
 	}
-	if g.call.authorizePermission(permission, groupName).code != 0 {
-		return auth.ErrPermissionDenied
-	}
-	return nil
+	return g.call.checkPermission(permission, groupName, auth.ErrPermissionDenied)
 }
 
 // getShareName returns the user whose share of a shard limits the call, or "" for an admin.

@@ -124,8 +124,8 @@ func (c *connection) newTransactionCall(current *call, id string, producer regis
 func callCoordinator[Result any](
 	g *groupCall, id string, producerID int64, epoch int16, start func(Transactions, transaction.Call, func(Result, error)),
 ) (result Result, err error) {
-	if g.call.authorizePermission(access.WriteTransactionalID, id).code != 0 {
-		return result, errIDDenied
+	if err := g.call.checkPermission(access.WriteTransactionalID, id, errIDDenied); err != nil {
+		return result, err
 	}
 	producerCall := g.newTransactionCall(g.call, id, registry.Producer{ID: producerID, Epoch: epoch}, g.isAbandoned)
 	return sched.Await(g.closeContext, g.server.core.loop, func(done func(Result, error)) { start(g.server.config.Transactions, producerCall, done) })
