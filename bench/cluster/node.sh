@@ -49,6 +49,8 @@ create_node() {
 		"--peer-listen=0.0.0.0:$((port + 1))" "--peer-advertise=$host:$((port + 1))" \
 		"--admin-listen=0.0.0.0:$((port + 2))" "--admin-advertise=$host:$((port + 2))" \
 		"${@:3}" >"$directory/flags"
+	# boot needs the flags after a power loss.
+	sync "$directory/flags" "$directory"
 }
 
 start_node() {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/tool/bench"
 	"github.com/churnlog/churnlog/internal/tool/timing"
@@ -63,6 +64,7 @@ func readMeasurement(name string, directories []string) (*measurement, error) {
 	for loadIndex := range m.phases[len(m.phases)-1].loadIndex + 1 {
 		if loadErr := m.readLoad(directories, loadIndex); loadErr != nil {
 			err = errors.Join(err, fmt.Errorf("load %d: %w", loadIndex, loadErr))
+			m.addServerPhases(loadIndex)
 		}
 	}
 	return m, err
@@ -112,6 +114,15 @@ func (m *measurement) readLoad(directories []string, loadIndex int) error {
 	}
 	m.reports, m.timings.Phases = append(m.reports, report), append(m.timings.Phases, timing.ListPhases(&report, "")...)
 	return addLatencies(m.rebuilds, report)
+}
+
+// addServerPhases keeps the servers' timings of a load whose reports are missing.
+func (m *measurement) addServerPhases(loadIndex int) {
+	for _, p := range m.phases {
+		if p.loadIndex == loadIndex {
+			m.timings.Phases = append(m.timings.Phases, timing.Phase{Name: p.name, StartTime: time.Unix(p.startTime, 0), EndTime: time.Unix(p.endTime, 0)})
+		}
+	}
 }
 
 // parseFiles skips the directories that lack the file.
