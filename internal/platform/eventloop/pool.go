@@ -58,6 +58,9 @@ func (p *Pool) ActivateWorkers(activeCount int) {
 	}
 }
 
+// HasActiveWorkers reports whether the strands have left the main loop. It is safe for concurrent use.
+func (p *Pool) HasActiveWorkers() bool { return p.strands[0].getLoop() != p.main }
+
 // Close ends the workers. The coroutines of the strands must have ended, and later tasks may be dropped.
 func (p *Pool) Close() {
 	p.main.Post(func() {

@@ -1,0 +1,45 @@
+// Package hugepage moves the heap of a busy process to transparent huge pages.
+//
+// The state of thousands of replicas and connections exceeds the CPU's address translation cache. Linux gives huge pages
+// to every process only in its mode "always", and the Go runtime does not ask for them. journal/huge-pages.md has the measurements.
+package hugepage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/platform/wakeup"
+)
+
+const (
+	checkInterval = time.Second
+	// A pass starts after minBusyCheckCount consecutive busy checks. The runtime splits the pages that it partly
+	// releases, so the pause between passes doubles from checkInterval only up to maxPassInterval.
+	minBusyCheckCount = 2
+	maxPassInterval   = time.Minute
+)
+
+// CollapseWhileBusy works in the background until stop, or until the system refuses. The move of a page stalls
+// its users for up to a few milliseconds, so isBusy should hold only if requests already wait longer.
+func CollapseWhileBusy(isBusy func() bool) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go runPasses(ctx, isBusy)
+	return stop
+}
+
+func runPasses(ctx context.Context, isBusy func() bool) {
+	busyCount, nextPassCount := 0, minBusyCheckCount
+	for wakeup.WaitForTick(ctx, checkInterval) {
+		if busyCount++; !isBusy() {
+			busyCount, nextPassCount = 0, minBusyCheckCount
+		}
+		if busyCount < nextPassCount {
+			continue
+		}
+		nextPassCount += min(nextPassCount, int(maxPassInterval/checkInterval))
+		if err := collapseHeap(func() bool { return ctx.Err() == nil && isBusy() }); errors.Is(err, errors.ErrUnsupported) {
+			return
+		}
+	}
+}
