@@ -27,6 +27,27 @@ func (g *Gather) AppendShared(payload []byte) {
 	g.partBytes += len(payload)
 }
 
+// ReserveTail precedes a record with small fields, so that many such records share one allocation.
+func (g *Gather) ReserveTail() {
+	const minFreeBytes, blockBytes = 256, 4 << 10
+	if cap(g.Tail)-len(g.Tail) < minFreeBytes {
+		g.closeTail()
+		g.Tail = make([]byte, 0, blockBytes)
+	}
+}
+
+// MoveTo appends the sequence to destination without copying it, and leaves g empty. Later appends do not overwrite it.
+func (g *Gather) MoveTo(destination *Gather) {
+	g.closeTail()
+	destination.closeTail()
+	if destination.parts == nil {
+		destination.parts = make([][]byte, 0, destination.lastPartCount)
+	}
+	destination.parts, destination.partBytes = append(destination.parts, g.parts...), destination.partBytes+g.partBytes
+	clear(g.parts)
+	g.parts, g.partBytes = g.parts[:0], 0
+}
+
 // Len returns the number of bytes in the sequence.
 func (g *Gather) Len() int { return g.partBytes + len(g.Tail) }
 

@@ -117,10 +117,14 @@ func (c *checkpointer) startClock(appendedBytes int64) {
 func (c *checkpointer) recordAppend(replica *Replica, byteCount int64, entries []raft.Entry) {
 	c.appendedBytes += byteCount
 	c.addUncapturedBytes(replica, countReplayBytes(entries))
-	if float64(replica.checkpoint.uncapturedBytes) > maxReplicaFraction*float64(c.store.config.WALBudgetBytes) {
+	if c.exceedsReplicaShare(replica) {
 		c.requestCheckpoint(replica)
 	}
 	c.scheduleIfDue()
+}
+
+func (c *checkpointer) exceedsReplicaShare(replica *Replica) bool {
+	return float64(replica.checkpoint.uncapturedBytes) > maxReplicaFraction*float64(c.store.config.WALBudgetBytes)
 }
 
 // setPin also sets the next due time. That is random within the second half of the

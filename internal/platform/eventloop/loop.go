@@ -37,6 +37,7 @@ type Loop struct {
 	coroutines sync.WaitGroup
 	finished   chan struct{}
 	meter      meter
+	fork       forkState
 
 	mutex sync.Mutex
 	tasks []func()
@@ -178,5 +179,5 @@ func (l *Loop) runBatch(spare []func()) []func() {
 	if len(batch) > 0 {
 		l.meter.queueDelays.Observe(l.meter.readClock() - postedAt)
 	}
-	return runTasks(batch)
+	return runTasks(batch, nil)
 }

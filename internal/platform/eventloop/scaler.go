@@ -96,6 +96,7 @@ func (p *Pool) FollowLoad(reserve *Pool) {
 		activeCount := policy.observeInterval(mainLoad+reserveLoad, workers.takeLoad(now))
 		if activeCount != previousCount {
 			p.ActivateWorkers(activeCount)
+			p.main.fork.maxHelperCount.Store(int32(min(activeCount, 1) * len(p.workers)))
 		}
 		reserve.ActivateWorkers(min(reserveState.observeInterval(mainLoad, reserveLoad, min(previousCount, activeCount) > 0), len(reserve.workers)))
 	}

@@ -78,13 +78,13 @@ func (s *Strand) runBatch(isOnMain bool) {
 	batch := s.tasks
 	s.tasks, s.isOnMain = s.spare, isOnMain
 	s.mutex.Unlock()
-	s.spare = runTasks(batch)
+	s.spare = runTasks(batch, &s.main.fork)
 	if len(s.outbox) > 0 {
 		s.main.postAll(s.outbox...)
 		clear(s.outbox)
 		s.outbox = s.outbox[:0]
 	}
-	s.afterHandoff = runTasks(s.afterHandoff)
+	s.afterHandoff = runTasks(s.afterHandoff, &s.main.fork)
 
 	s.mutex.Lock()
 	hasTasks := len(s.tasks) > 0
@@ -95,9 +95,12 @@ func (s *Strand) runBatch(isOnMain bool) {
 	}
 }
 
-// runTasks returns the slice empty.
-func runTasks(tasks []func()) []func() {
+// runTasks returns the slice empty. Before each task it helps fork, unless that is nil.
+func runTasks(tasks []func(), fork *forkState) []func() {
 	for _, task := range tasks {
+		if fork != nil {
+			fork.help()
+		}
 		task()
 	}
 	clear(tasks)

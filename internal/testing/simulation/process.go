@@ -126,6 +126,9 @@ func (p *process) buildConfig() core.Config {
 			OnOutput:   func(trace replica.Trace) { s.handleOutput(p, trace) },
 			RaftLimits: &s.scenario.raftLimits,
 			MaxTailAge: s.scenario.maxTailAge,
+
+			Forker:            schedtest.Forker{IsBusy: func() bool { return s.seed%4 == 3 && p.loop.Now().Unix()%8 != 0 }},
+			MinForkInputCount: 1 + int(m.name[len(m.name)-1])%2,
 		},
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
+
+	"github.com/churnlog/churnlog/internal/base/prefetch"
 )
 
 const (
@@ -58,6 +60,9 @@ func (g *Grant) GetAdmissionTime() time.Time { return g.admittedAt }
 
 // GetSizeBytes returns the number of tokens.
 func (g *Grant) GetSizeBytes() int { return g.sizeBytes }
+
+// PrefetchFlow loads what Queue.Release changes.
+func (g *Grant) PrefetchFlow() { prefetch.Object(g.flow) }
 
 // Queue admits the proposals of one node. The zero value is empty.
 type Queue struct {

@@ -50,6 +50,9 @@ func NewFlow(source Source, reservedBytes int) *Flow {
 	return &Flow{source: source, reservedBytes: reservedBytes}
 }
 
+// IsWaiting reports whether the flow is in the Queue.
+func (f *Flow) IsWaiting() bool { return f.isWaiting }
+
 // SetDistant says whether the round trip to the flow's quorum is too long for the next batch to wait.
 func (f *Flow) SetDistant(isDistant bool) { f.isDistant = isDistant }
 

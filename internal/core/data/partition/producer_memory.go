@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -88,7 +89,7 @@ func (t *producerTable) countBytes() int64 {
 // setProducerBytes replaces the machine's part of the node's ProducerMemory.
 func (m *Machine) setProducerBytes(sizeBytes int64) {
 	if sizeBytes != m.producerBytes && !m.isDryRun() {
-		m.producerMemory.UsedBytes += sizeBytes - m.producerBytes
+		atomic.AddInt64(&m.producerMemory.UsedBytes, sizeBytes-m.producerBytes) // several machines may apply at once
 		m.producerBytes = sizeBytes
 	}
 }

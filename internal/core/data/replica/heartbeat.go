@@ -151,6 +151,9 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 		h.config.Logger.Error("dropped a malformed heartbeat", "peer_node_id", from, "error", err)
 		return
 	}
+	if p := h.peers[from]; p == nil || message.Digest != p.followedDigest {
+		h.flushInbox()
+	}
 	now, p := h.config.Loop.Now(), h.peers[from]
 	h.config.Health.RecordEcho(from, message.Echo, now)
 	if p == nil {

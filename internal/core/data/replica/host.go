@@ -144,8 +144,14 @@ type Host struct {
 	stats      Stats
 
 	// Scratch space that is reused for every replica and message.
-	output raft.Output
+	output  raft.Output
+	applied appliedEffects
+
 	inbox  inbox
+	lanes  laneSet
+	forker sched.Forker // or nil
+	// canFork is the last result of forker.CanFork.
+	canFork bool
 }
 
 // NewHost returns a Host without replicas and registers it with the transport.
@@ -163,6 +169,9 @@ func NewHost(config Config) *Host {
 		tail:              newTail(cmp.Or(config.MaxTailAge, defaultMaxTailAge), cmp.Or(config.MaxTailBytes, defaultMaxTailBytes), scale),
 	}
 	host.taskConfig = leadertask.Config{Clock: config.Loop, GetAgreedTime: config.GetAgreedTime, SyncMetadata: config.SyncMetadata}
+	if host.forker = config.Forker; host.forker == nil {
+		host.forker, _ = config.Loop.(sched.Forker)
+	}
 	host.admission.SetBufferScale(config.BufferScale)
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
@@ -188,7 +197,7 @@ func (h *Host) Close() {
 	for _, r := range h.sortedReplicas {
 		r.close()
 	}
-	h.replicaList = replicaList{}
+	h.replicaList, h.inbox = replicaList{}, inbox{}
 	h.runCallbacks()
 }
 
@@ -196,11 +205,12 @@ func (h *Host) runIteration() {
 	now := h.config.Loop.Now()
 	reconciliationDeadline := h.advanceReconciliation(now)
 	h.sharedProber.takeRequests()
+	h.canFork = h.forker != nil && h.forker.CanFork()
 	h.timers.expireTimers(now)
 	h.resumeReplays(now)
-	h.processReadyReplicas(now) // first, because their commits can finish a batch
+	h.processInputs(now) // first, because their commits can finish a batch
 	hasStartedBatch := h.admission.Admit(now, h.getDiskPressure())
-	h.processReadyReplicas(now)
+	h.processInputs(now)
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
 	probeDeadline = sched.GetEarlier(probeDeadline, h.sharedProber.advance(now, hasStartedBatch, h.deferCallback))
@@ -209,7 +219,16 @@ func (h *Host) runIteration() {
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()
 	h.runCallbacks()
-	h.tail.evictEntries(now)
+	h.tail.evictEntries(now, h.canFork)
+}
+
+// processInputs empties the inbox and the list of ready replicas.
+func (h *Host) processInputs(now time.Time) {
+	if h.canFork && len(h.inbox.messages)+len(h.readyReplicas) >= cmp.Or(h.config.MinForkInputCount, defaultMinForkInputCount) {
+		h.lanes.run(h, now)
+	}
+	h.deliverMessages(now)
+	h.processReadyReplicas(now)
 }
 
 func (h *Host) processReadyReplicas(now time.Time) {

@@ -2,31 +2,65 @@ package replica
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// inbox decodes several messages ahead, so that the cache misses of their replicas overlap.
+const (
+	// An inbox is full at either limit.
+	maxInboxMessageCount = 2048
+	maxInboxBytes        = 4 << 20
+	// An inbox that has held fewer than 1/inboxShrinkDivisor of its capacity for a maintenance interval is freed.
+	inboxShrinkDivisor = 4
+)
+
+// inbox has the decoded messages that their groups have yet to receive, so that the cache misses of many overlap.
 type inbox struct {
-	messages [maxPrefetchedReplicaCount]raft.Message
+	// The elements beyond the length keep the arrays of their slices.
+	messages []raft.Message
+	// pendingIndexes lists the messages that no group has received. Those of one group are in the order of their arrival.
+	pendingIndexes []int32
+	sizeBytes      int
+	// peakCount is the highest length of messages since the last shrink.
+	peakCount int
 }
 
-// readMessages yields each message before the first malformed one, with its replica or nil. The message is valid
-// until the next. replicas must not change meanwhile.
-func (i *inbox) readMessages(reader *codec.Reader, replicas map[identity.GroupID]*replica) iter.Seq2[*raft.Message, *replica] {
-	return func(yield func(*raft.Message, *replica) bool) {
-		for reader.Len() > 0 && reader.Err() == nil {
-			var receivers [len(i.messages)]*replica
-			messages := i.decodeWindow(reader)
-			for index := range messages {
-				receivers[index] = replicas[messages[index].GroupID]
+// decodeMessage returns the next message of reader, or nil if that is malformed. It is valid until the next call, or after keepMessage until reset.
+func (i *inbox) decodeMessage(reader *codec.Reader) *raft.Message {
+	i.messages = slices.Grow(i.messages, 1)
+	message, previousBytes := &i.messages[:len(i.messages)+1][len(i.messages)], reader.Len()
+	if raft.ReadMessage(reader, message); reader.Err() != nil {
+		clear(message.Entries)
+		return nil
+	}
+	i.sizeBytes += previousBytes - reader.Len()
+	return message
+}
+
+// keepMessage adds the last result of decodeMessage.
+func (i *inbox) keepMessage() {
+	i.pendingIndexes, i.messages = append(i.pendingIndexes, int32(len(i.messages))), i.messages[:len(i.messages)+1]
+}
+
+func (i *inbox) isFull() bool {
+	return len(i.messages) >= maxInboxMessageCount || i.sizeBytes >= maxInboxBytes
+}
+
+// listReceivers yields each of indexes with the replica of its message, or nil. replicas must not change meanwhile.
+// Calls with disjoint indexes may run concurrently.
+func (i *inbox) listReceivers(indexes []int32, replicas map[identity.GroupID]*replica) iter.Seq2[int32, *replica] {
+	return func(yield func(int32, *replica) bool) {
+		for window := range slices.Chunk(indexes, maxPrefetchedReplicaCount) {
+			var receivers [maxPrefetchedReplicaCount]*replica
+			for position, index := range window {
+				receivers[position] = replicas[i.messages[index].GroupID]
 			}
-			prefetchGroups(receivers[:len(messages)])
-			for index := range messages {
-				continues := yield(&messages[index], receivers[index])
-				if clear(messages[index].Entries); !continues { // they reference the input
+			prefetchGroups(receivers[:len(window)])
+			for position, index := range window {
+				if !yield(index, receivers[position]) {
 					return
 				}
 			}
@@ -34,12 +68,16 @@ func (i *inbox) readMessages(reader *codec.Reader, replicas map[identity.GroupID
 	}
 }
 
-func (i *inbox) decodeWindow(reader *codec.Reader) []raft.Message {
-	count := 0
-	for ; count < len(i.messages) && reader.Len() > 0; count++ {
-		if raft.ReadMessage(reader, &i.messages[count]); reader.Err() != nil {
-			break
-		}
+// reset follows the delivery of all messages.
+func (i *inbox) reset() {
+	i.peakCount = max(i.peakCount, len(i.messages))
+	i.messages, i.pendingIndexes, i.sizeBytes = i.messages[:0], i.pendingIndexes[:0], 0
+}
+
+// shrink runs periodically.
+func (i *inbox) shrink() {
+	if len(i.messages) == 0 && i.peakCount < cap(i.messages)/inboxShrinkDivisor {
+		*i = inbox{}
 	}
-	return i.messages[:count]
+	i.peakCount = 0
 }

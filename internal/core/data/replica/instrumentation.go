@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
@@ -19,6 +20,10 @@ type Instrumentation struct {
 	MaxTailAge time.Duration
 	// MaxTailBytes bounds their size. The default is 48 MiB.
 	MaxTailBytes int64
+	// Forker runs the lanes. The default is Config.Loop, if that is one.
+	Forker sched.Forker
+	// MinForkInputCount is the number of messages and ready replicas from which lanes take them. The default is 64.
+	MinForkInputCount int
 }
 
 // Trace is one output of a replica, before the host has carried out any of it. Its

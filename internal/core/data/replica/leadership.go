@@ -102,9 +102,14 @@ func (r *replica) detectLeadershipLoss(now time.Time) {
 	r.leadership.wasLeader = r.isLeader()
 }
 
+// isTransferDue changes nothing, because lanes call it in parallel.
+func (r *replica) isTransferDue(now time.Time) bool {
+	return r.canServe() && r.isLeadershipMisplaced() && !now.Before(r.leadership.nextTransferAt)
+}
+
 func (r *replica) transferMisplacedLeadership(now time.Time) {
 	r.detectLeadershipLoss(now)
-	if !r.canServe() || !r.isLeadershipMisplaced() || now.Before(r.leadership.nextTransferAt) {
+	if !r.isTransferDue(now) {
 		return
 	}
 	if yieldAt := r.getYieldTime(); now.Before(yieldAt) {

@@ -52,6 +52,7 @@ func getSuccessionOffset(groupID identity.GroupID) int {
 func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	r := &replica{
 		host:       h,
+		groupID:    assignment.GroupID,
 		assignment: Assignment{GroupID: assignment.GroupID, ReplicaID: assignment.ReplicaID, Kind: assignment.Kind},
 	}
 	r.proposals.flow = admission.NewFlow(r, getReservedBytes(assignment.Kind))
@@ -132,6 +133,7 @@ func (r *replica) restoreMachine(index raft.Index, state []byte) error {
 	}
 	r.appliedIndex, r.sizeBytes, r.isSealed = index, r.machine.SizeBytes(), r.machine.IsSealed()
 	r.published.publishAppliedIndex(index)
+	r.published.notifyWatches()
 	return nil
 }
 
@@ -159,7 +161,7 @@ func (r *replica) close() {
 	if r.isClosed {
 		return
 	}
-	r.isClosed = true
+	r.isClosed, r.isSteady = true, false
 	delete(r.host.replicas, r.assignment.GroupID)
 	r.host.timers.cancel(r)
 	r.abandonRequests(errcode.ErrNotLeader)
@@ -168,8 +170,8 @@ func (r *replica) close() {
 	r.tasks.endLeadership()
 	r.cancelCatchUp()
 	r.setObservation(observation{})
-	r.setLogBytes(0)
-	r.setTotals(totals{})
+	r.host.tail.logBytes += r.log.setSize(0)
+	r.setTotals(totals{}, &r.host.totals)
 	r.machine.Close()
 }
 

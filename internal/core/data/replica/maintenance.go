@@ -36,6 +36,9 @@ func (p *maintenancePasses) isBusy() bool { return p.recentEntryCount >= minBusy
 func (h *Host) runMaintenance() {
 	h.sampleDisk(h.config.Loop.Now())
 	h.admission.RefillPool()
+	if h.inbox.shrink(); !h.canFork {
+		h.lanes = laneSet{}
+	}
 	h.spaceReservation = spaceReservation{} // a measurement can repeat the last one
 	h.maintenance.recentEntryCount, h.maintenance.appliedEntryCount = h.stats.AppliedEntryCount-h.maintenance.appliedEntryCount, h.stats.AppliedEntryCount
 	if h.maintenance.isRunning {

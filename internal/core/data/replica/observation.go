@@ -40,8 +40,8 @@ func (r *replica) notifyObservers() {
 	})
 }
 
-func (r *replica) observeGroup(now time.Time) {
-	current := observation{
+func (r *replica) computeObservation() observation {
+	return observation{
 		leader:                 Leader{NodeID: r.group.GetLeader().NodeID, Term: r.group.GetTerm()},
 		isServing:              r.group.IsServing(),
 		isSealed:               r.isSealed,
@@ -49,6 +49,10 @@ func (r *replica) observeGroup(now time.Time) {
 		configuration:          r.group.GetConfiguration(),
 		committedConfiguration: r.group.GetCommittedConfiguration(),
 	}
+}
+
+func (r *replica) observeGroup(now time.Time) {
+	current := r.computeObservation()
 	hasChanged := !current.equal(&r.observed)
 	if hasChanged {
 		hasLeaderChanged := current.leader != r.observed.leader

@@ -124,30 +124,69 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 
 // HandleMessages implements transport.Receiver.
 func (h *Host) HandleMessages(from identity.NodeID, payload []byte) {
-	now, isDiskBacklogged := h.config.Loop.Now(), h.getDiskPressure() == admission.PressureCritical
-	reader, hasEntries := codec.NewReader(payload), false
-	for message, r := range h.inbox.readMessages(&reader, h.replicas) {
+	isDiskBacklogged, reader, hasEntries := h.getDiskPressure() == admission.PressureCritical, codec.NewReader(payload), false
+	for reader.Len() > 0 {
+		message := h.inbox.decodeMessage(&reader)
+		if message == nil {
+			h.config.Logger.Error("dropped malformed Raft messages", "peer_node_id", from, "error", reader.Err())
+			break
+		}
 		switch message.From.NodeID, message.To.NodeID = from, h.nodeID; {
 		case message.Kind == raft.MessageReadProbe, message.Kind == raft.MessageReadProbeResponse:
 			h.handleProbeMessage(message, hasEntries)
-		case r == nil && h.isRetired(message.To.ReplicaID):
-			h.stats.StaleMessageCount++
-		case r == nil, len(message.Entries) > 0 && (isDiskBacklogged || !h.reserveDiskSpace(message.Entries)):
+		case len(message.Entries) > 0 && (isDiskBacklogged || !h.reserveDiskSpace(message.Entries)):
 			h.stats.DroppedMessageCount++
+			clear(message.Entries)
 		default:
-			if isStale := r.group.Step(message, now); isStale {
-				h.stats.StaleMessageCount++
-			} else {
-				r.retention.ObserveMessage(message, r.group.GetTerm())
-			}
 			hasEntries = hasEntries || len(message.Entries) > 0
+			h.inbox.keepMessage()
+		}
+	}
+	switch {
+	case !h.canFork:
+		h.deliverMessages(h.config.Loop.Now())
+	case h.inbox.isFull():
+		h.processInputs(h.config.Loop.Now())
+		fallthrough
+	default:
+		h.iteration.Schedule() // the lanes take the frames of all peers together
+	}
+}
+
+// deliverMessages empties the inbox on the loop.
+func (h *Host) deliverMessages(now time.Time) {
+	var counts messageCounts
+	for index, r := range h.inbox.listReceivers(h.inbox.pendingIndexes, h.replicas) {
+		message := &h.inbox.messages[index]
+		switch {
+		case r != nil:
+			r.stepGroup(message, &counts, now)
 			if r.markReady(); len(h.readyReplicas) >= maxWarmReplicaCount {
 				h.processReadyReplicas(now)
 			}
+		case h.isRetired(message.To.ReplicaID):
+			counts.staleCount++
+		default:
+			counts.droppedCount++
 		}
+		clear(message.Entries)
 	}
-	if err := reader.Err(); err != nil {
-		h.config.Logger.Error("dropped malformed Raft messages", "peer_node_id", from, "error", err)
+	h.inbox.reset()
+	counts.moveTo(&h.stats)
+}
+
+// flushInbox precedes a heartbeat, which must not overtake the messages of its link.
+func (h *Host) flushInbox() {
+	if len(h.inbox.messages) > 0 {
+		h.processInputs(h.config.Loop.Now())
+	}
+}
+
+func (r *replica) stepGroup(message *raft.Message, counts *messageCounts, now time.Time) {
+	if isStale := r.group.Step(message, now); isStale {
+		counts.staleCount++
+	} else {
+		r.retention.ObserveMessage(message, r.group.GetTerm())
 	}
 }
 
@@ -165,11 +204,16 @@ func (r *replica) getOutbox(message *raft.Message) *codec.Gather {
 		return nil
 	case r.assignment.Kind == statemachine.KindMetadata && links.HasBypass(to):
 		return links.GetUrgentOutbox(to)
-	case message.IsDeferrable && r.assignment.Kind == statemachine.KindPartition && r.assignment.Move == (raft.Move{}):
-		return links.GetOutbox(to, maxRecordCommitDeferral)
 	default:
-		return links.GetOutbox(to, getMaxMessageDelay(message))
+		return links.GetOutbox(to, r.getMaxDelay(message))
 	}
+}
+
+func (r *replica) getMaxDelay(message *raft.Message) time.Duration {
+	if message.IsDeferrable && r.assignment.Kind == statemachine.KindPartition && r.assignment.Move == (raft.Move{}) {
+		return maxRecordCommitDeferral
+	}
+	return getMaxMessageDelay(message)
 }
 
 func (r *replica) sendMessage(message *raft.Message) {
@@ -178,7 +222,7 @@ func (r *replica) sendMessage(message *raft.Message) {
 		r.host.stats.DroppedMessageCount++
 		return
 	}
-	if message.Kind == raft.MessageAppendResponse && message.IsRejected {
+	if isAppendRejection(message) {
 		r.host.stats.AppendRejectionCount++
 	}
 	if len(message.Entries) > 0 && r.assignment.Kind != statemachine.KindMetadata {

@@ -223,7 +223,7 @@ func (q *proposalQueue) takeDurableTime(index raft.Index, now time.Time) time.Ti
 }
 
 // finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
-func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result, now time.Time) {
+func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result, effects *appliedEffects, now time.Time) {
 	queue := &r.proposals
 	if queue.appended.Len() == 0 {
 		return
@@ -232,15 +232,9 @@ func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
 		first.Result = result
 		first.Times.DurableAt, first.Times.CommittedAt = queue.takeDurableTime(entry.Index, now), now
-		if r.assignment.Kind == statemachine.KindPartition {
-			if queueTime, serviceTime := r.host.admission.RecordCommit(&first.grant, now); !result.IsBackground {
-				r.host.stats.AppendCount++
-				r.host.stats.AppendQueueTime += queueTime
-				r.host.stats.AppendServiceTime += serviceTime
-				r.host.latency.RecordAppend(len(entry.Data), serviceTime, now)
-			}
-		}
-		r.host.finishProposal(queue.appended.PopFront(), r.observed.leader, nil)
+		effects.commits = append(effects.commits, commit{first.grant, first.request, r.assignment.Kind == statemachine.KindPartition, result.IsBackground})
+		first.Leader, first.Err, first.grant, first.request = r.observed.leader, nil, admission.Grant{}, nil
+		queue.appended.PopFront()
 	case first.position.Term < entry.Term:
 		// Terms never decrease along a log, so no entry of an earlier term can follow.
 		r.failProposals(&queue.appended, errcode.ErrNotLeader)

@@ -23,11 +23,21 @@ type readState struct {
 	machine statemachine.Machine
 }
 
-// publishAppliedIndex follows the application of entries.
-func (s *readState) publishAppliedIndex(appliedIndex raft.Index) {
+// publishAppliedIndex follows the application of entries. With hasWatches, notifyWatches must follow.
+func (s *readState) publishAppliedIndex(appliedIndex raft.Index) (hasWatches bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.appliedIndex = appliedIndex
+	return len(s.watches) > 0
+}
+
+// notifyWatches runs on the loop.
+func (s *readState) notifyWatches() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.watches {
+		prefetch.Object(watch)
+	}
 	for _, watch := range s.watches {
 		watch.notify()
 	}

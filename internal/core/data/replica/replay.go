@@ -33,7 +33,7 @@ func (h *Host) resumeReplays(now time.Time) {
 		r := h.replayQueue.PopFront()
 		if r.isReady = false; !r.isClosed {
 			r.process(now)
-			h.tail.evictEntries(now)
+			h.tail.evictEntries(now, false)
 		}
 	}
 }

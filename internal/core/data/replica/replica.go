@@ -18,6 +18,9 @@ type replica struct {
 	// An input that only marks the replica uses no cache line beyond these fields.
 	host    *Host
 	isReady bool // listed in host.readyReplicas or host.replayQueue
+	// isSteady means that mayUseLane held at the last process, and that all inputs since were routine.
+	isSteady bool
+	groupID  identity.GroupID
 	// durableSequence is that of a HandleDurable at durableAt which group has yet to learn, or 0.
 	durableSequence uint64
 	durableAt       time.Time
@@ -70,13 +73,19 @@ type replica struct {
 
 // markReady makes the next iteration process the replica.
 func (r *replica) markReady() {
+	r.isSteady = false
+	r.markRoutineInput()
+}
+
+// markRoutineInput is markReady for an input that a lane may process.
+func (r *replica) markRoutineInput() {
 	if !r.isReady {
 		r.addToReadyList()
 		r.host.iteration.Schedule()
 	}
 }
 
-// addToReadyList is markReady for an iteration that has yet to process its replicas.
+// addToReadyList is markRoutineInput for an iteration that has yet to process its replicas.
 func (r *replica) addToReadyList() {
 	if !r.isReady {
 		r.isReady = true
@@ -84,26 +93,37 @@ func (r *replica) addToReadyList() {
 	}
 }
 
+// process runs on the loop. A step that routine inputs can need belongs in lane.processReplica too, or in mayUseLane.
 func (r *replica) process(now time.Time) {
+	r.takeInputs(now)
+	r.transferMisplacedLeadership(now)
+	r.startReadRound(now)
+	r.handleOutput(now, nil)
+	r.observeRetention(now)
+	r.refuseUnservableRequests(now)
+	r.updateMoveTarget(now)
+	r.enqueueHeldProposals()
+	r.host.tail.logBytes += r.compactLog()
+	r.updateTotals()
+	r.idlePassCount = 0
+	r.host.timers.schedule(r, r.getDeadline())
+	r.isSteady = r.host.canFork && !r.isReady && r.mayUseLane()
+}
+
+// takeInputs gives the group the inputs that have only marked the replica.
+func (r *replica) takeInputs(now time.Time) {
 	r.timer.reset()
 	if r.durableSequence != 0 {
 		r.group.AcknowledgeWrite(r.durableSequence, now)
 		r.proposals.recordDurability(r.group.GetDurableIndex(), r.durableAt)
 		r.durableSequence = 0
 	}
-	r.transferMisplacedLeadership(now)
-	r.startReadRound(now)
-	r.handleOutput(now, nil)
+}
+
+func (r *replica) observeRetention(now time.Time) {
 	if r.isFollowingLeader() && r.catchUp.transfer == nil && !r.catchUp.isStopping {
 		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
 	}
-	r.refuseUnservableRequests(now)
-	r.updateMoveTarget(now)
-	r.enqueueHeldProposals()
-	r.compactLog()
-	r.updateTotals()
-	r.idlePassCount = 0
-	r.host.timers.schedule(r, r.getDeadline())
 }
 
 // handleOutput carries out everything that the group asks for. machineState
@@ -120,37 +140,12 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 		r.sendMessage(&output.Messages[index])
 	}
 	if len(output.Committed) > 0 {
-		r.applyEntries(output.Committed, now)
+		r.applyEntries(output.Committed, &host.applied, now)
+		host.applied.finish(host, now)
 	}
 	r.observeGroup(now)
 	r.finishConfirmedReads(output.ConfirmedReadRound)
 	r.updateCatchUp(output.CatchUp)
-}
-
-func (r *replica) applyEntries(entries []raft.Entry, now time.Time) {
-	for index := range entries {
-		if index%maxPrefetchedEntryCount == 0 {
-			r.prefetchEntries(entries[index:min(index+maxPrefetchedEntryCount, len(entries))])
-		}
-		entry := &entries[index]
-		var result statemachine.Result
-		if entry.Kind == raft.EntryCommand {
-			r.retention.ObserveCommand(entry.Index, now)
-			if result = r.machine.Apply(uint64(entry.Term), entry.Data); !result.IsBackground {
-				r.appliedBytes += int64(len(entry.Data))
-			}
-			sizeBytes := r.machine.SizeBytes()
-			r.hasObsoleteFiles = r.hasObsoleteFiles || sizeBytes < r.sizeBytes
-			r.sizeBytes = sizeBytes
-		}
-		r.appliedIndex = entry.Index
-		r.finishAppendedProposals(entry, result, now)
-	}
-	r.host.stats.AppliedEntryCount += uint64(len(entries))
-	r.applySequence = r.host.stats.AppliedEntryCount
-	r.isSealed = r.machine.IsSealed()
-	r.published.publishAppliedIndex(r.appliedIndex)
-	r.watches.notifyAll()
 }
 
 // getDeadline returns when the replica needs processing without any input, or zero.
@@ -166,7 +161,7 @@ func (r *replica) getDeadline() time.Time {
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
 	r.durableSequence, r.durableAt = sequence, r.host.config.Loop.Now()
-	r.markReady()
+	r.markRoutineInput()
 }
 
 // CaptureCheckpoint implements storage.Owner.

@@ -82,6 +82,8 @@ type Stats struct {
 	ReadProbeCount      uint64
 	ElectionWinCount    uint64
 	LeaderTransferCount uint64
+	// ForkCount counts the times that lanes have run in parallel.
+	ForkCount uint64
 	// MaintenanceVisitCount counts the periodic visits of replicas.
 	MaintenanceVisitCount uint64
 	// AppendCount counts the committed proposals of partitions.

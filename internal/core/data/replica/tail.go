@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/churnlog/churnlog/internal/base/prefetch"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
@@ -25,6 +26,8 @@ const (
 	maxRecentAge = 200 * time.Millisecond
 	// A full tail frees this fraction at once, so that each log is compacted less often.
 	evictionStepDivisor = 16
+	// On a busy node, evicted entries of this fraction of the tail may stay in memory.
+	evictionDelayDivisor = 2
 	// Up to a total log size of maxPinnedLogFactor times that of the tail, leaders keep
 	// evicted entries for their reachable followers.
 	maxPinnedLogFactor = 2
@@ -44,6 +47,9 @@ type tail struct {
 	maxBytes, maxAgedBytes int64
 	spans                  deque.Deque[tailSpan]
 	spanBytes              int64
+	// evictedSpans have left the tail, but perhaps not their logs.
+	evictedSpans deque.Deque[tailSpan]
+	evictedBytes int64
 	// logBytes is the sum of log.sizeBytes over the open replicas.
 	logBytes int64
 
@@ -81,39 +87,62 @@ func (t *tail) exceedsSize(stepCount int64, now time.Time) bool {
 }
 
 func (t *tail) addEntries(r *replica, entries []raft.Entry, now time.Time) {
-	if len(entries) == 0 {
-		return
+	if len(entries) > 0 {
+		t.addSpan(t.newSpan(r, entries, now))
 	}
+}
+
+// newSpan requires an entry.
+func (t *tail) newSpan(r *replica, entries []raft.Entry, now time.Time) tailSpan {
 	span := tailSpan{replica: r, lastIndex: entries[len(entries)-1].Index, expiresAt: now.Add(t.maxAge)}
 	for index := range entries {
 		span.sizeBytes += int64(len(entries[index].Data)) + entryOverheadBytes
 	}
+	return span
+}
+
+func (t *tail) addSpan(span tailSpan) {
 	t.spans.PushBack(span)
 	t.spanBytes += span.sizeBytes
 }
 
-func (t *tail) evictEntries(now time.Time) {
-	var stepCount int64
+// evictEntries leaves the latest evictions of a busy node to the next inputs of their replicas, which have the logs in the cache.
+func (t *tail) evictEntries(now time.Time, isBusy bool) {
+	var stepCount, maxEvictedBytes int64
 	if t.spans.Len() > 0 && t.exceedsSize(0, now) {
 		stepCount = 1
 	}
-	affected := make([]*replica, 0, 64) // on the stack
+	if isBusy {
+		maxEvictedBytes = t.maxAgedBytes / evictionDelayDivisor
+	}
 	for t.spans.Len() > 0 && (t.exceedsSize(stepCount, now) || t.isExpired(t.spans.Front(), now)) {
-		span := t.spans.PopFront()
-		t.spanBytes -= span.sizeBytes
-		if r := span.replica; !r.isClosed {
-			r.log.evictedIndex = max(r.log.evictedIndex, span.lastIndex)
-			affected = append(affected, r)
+		span := popSpan(&t.spans)
+		span.replica.log.evictedIndex = max(span.replica.log.evictedIndex, span.lastIndex)
+		t.evictedSpans.PushBack(span)
+		t.spanBytes, t.evictedBytes = t.spanBytes-span.sizeBytes, t.evictedBytes+span.sizeBytes
+	}
+	affected := make([]*replica, 0, 64) // on the stack
+	for t.evictedBytes > maxEvictedBytes {
+		span := popSpan(&t.evictedSpans)
+		if t.evictedBytes -= span.sizeBytes; span.lastIndex > span.replica.log.compactedIndex {
+			affected = append(affected, span.replica)
 		}
 	}
 	for window := range slices.Chunk(affected, maxPrefetchedReplicaCount) {
 		prefetchGroups(window)
 		for _, r := range window {
-			if r.log.evictedIndex > r.log.compactedIndex {
-				r.compactLog()
+			if !r.isClosed && r.log.evictedIndex > r.log.compactedIndex {
+				t.logBytes += r.compactLog()
 			}
 		}
 	}
+}
+
+func popSpan(spans *deque.Deque[tailSpan]) tailSpan {
+	if spans.Len() > maxPrefetchedEntryCount {
+		prefetch.Object(&spans.At(maxPrefetchedEntryCount).replica.log)
+	}
+	return spans.PopFront()
 }
 
 func (t *tail) isExpired(span tailSpan, now time.Time) bool {
@@ -135,8 +164,8 @@ func (h *Host) hasLargeOutage() bool {
 	return false
 }
 
-// compactLog frees the evicted entries that are applied and not pinned.
-func (r *replica) compactLog() {
+// compactLog frees the evicted entries that are applied and not pinned. The caller adds the result to tail.logBytes.
+func (r *replica) compactLog() (addedBytes int64) {
 	index := min(r.log.evictedIndex, r.appliedIndex)
 	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogFactor*r.host.tail.maxBytes {
 		for follower := range r.group.Followers() {
@@ -149,12 +178,12 @@ func (r *replica) compactLog() {
 		r.log.compactedIndex = index
 		r.group.Compact(index)
 	}
-	r.setLogBytes(r.group.GetLogBytes())
+	return r.log.setSize(r.group.GetLogBytes())
 }
 
-func (r *replica) setLogBytes(sizeBytes int64) {
-	r.host.tail.logBytes += sizeBytes - r.log.sizeBytes
-	r.log.sizeBytes = sizeBytes
+func (u *logUsage) setSize(sizeBytes int64) (addedBytes int64) {
+	addedBytes, u.sizeBytes = sizeBytes-u.sizeBytes, sizeBytes
+	return addedBytes
 }
 
 func (r *replica) isLogFull() bool {

@@ -46,9 +46,13 @@ func (r *replica) findMoveTarget() throttle.Target {
 	return throttle.Target{}
 }
 
+func (r *replica) hasMoveTarget() bool {
+	return !r.assignment.Move.Add.IsZero() || r.throttle.HasTarget() || r.targetProgress.HasTarget()
+}
+
 // updateMoveTarget measures the target of the open move, and limits the append rate for it.
 func (r *replica) updateMoveTarget(now time.Time) {
-	if r.assignment.Move.Add.IsZero() && !r.throttle.HasTarget() && !r.targetProgress.HasTarget() {
+	if !r.hasMoveTarget() {
 		return
 	}
 	target := r.findMoveTarget()

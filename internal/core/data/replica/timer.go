@@ -22,6 +22,12 @@ type timer struct {
 // reset precedes the processing of a replica, which schedules all deadlines that still apply.
 func (t *timer) reset() { t.dueAt = time.Time{} }
 
+// setDeadline follows reset, and reports whether timerHeap.schedule must follow.
+func (t *timer) setDeadline(deadline time.Time) (needsHeap bool) {
+	t.dueAt = deadline
+	return !deadline.IsZero() && (t.checkAt.IsZero() || deadline.Before(t.checkAt))
+}
+
 // timerSlack is how long an expired timer waits for an iteration that has another cause.
 // On a busy node nearly all of them find one, and so need no wake-up.
 const timerSlack = 2 * time.Millisecond
@@ -87,6 +93,7 @@ func (t *timerHeap) expireTimers(now time.Time) {
 			if !t.elections.deferElection(r, now) {
 				r.group.Tick(now)
 			}
+			r.isSteady = false
 			r.addToReadyList()
 		}
 	}
