@@ -7,6 +7,9 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 
 - [Raft without per-group heartbeats](raft-without-heartbeats.md)
 - [Confirming reads per peer](read-probes.md)
+- [Reads that spare the core loop](reads-off-the-loop.md)
+- [One core loop on several cores](lanes.md)
+- [Huge pages for a busy node](huge-pages.md)
 - [Replication batches](replication-batches.md)
 - [Recovering from an orderly reboot with four of five voters](reboot-rule.md)
 - [Trusting unproven disks](trust-disk.md)
