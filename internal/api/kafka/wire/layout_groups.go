@@ -118,3 +118,24 @@ func scanFindCoordinator(s *layoutScanner) {
 		s.skipArray(s.skipString) // keys
 	}
 }
+
+func scanConsumerGroupHeartbeat(s *layoutScanner) {
+	s.skipString()             // group
+	s.skipString()             // member ID
+	s.skipInt32()              // member epoch
+	s.skipString()             // instance ID
+	s.skipString()             // rack ID
+	s.skipInt32()              // rebalance timeout
+	s.skipArray(s.skipString)  // topics
+	s.skipStringFromVersion(1) // regular expression
+	s.skipString()             // assignor
+	s.skipStructs(func() {
+		s.skip(uuidBytes)
+		s.skipArray(s.skipInt32) // partitions
+	})
+}
+
+func scanConsumerGroupDescribe(s *layoutScanner) {
+	s.skipArray(s.skipString) // groups
+	s.skip(int8Bytes)         // include authorized operations
+}

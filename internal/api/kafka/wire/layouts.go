@@ -10,6 +10,8 @@ var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.AlterPartitionAssignments:    scanAlterReassignments,
 	kmsg.AlterUserSCRAMCredentials:    scanAlterUsers,
 	kmsg.ApiVersions:                  scanAPIVersions,
+	kmsg.ConsumerGroupDescribe:        scanConsumerGroupDescribe,
+	kmsg.ConsumerGroupHeartbeat:       scanConsumerGroupHeartbeat,
 	kmsg.CreateACLs:                   scanACLs,
 	kmsg.CreatePartitions:             scanCreatePartitions,
 	kmsg.CreateTopics:                 scanCreateTopics,
