@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/acl"
@@ -25,6 +26,7 @@ func (n *node) loadSecret() (tcpnet.Security, error) {
 		KeyFile:         n.config.KeyFile,
 		ClientCAFile:    n.config.ClientCAFile,
 		Tokens:          n.config.Tokens,
+		GetTime:         n.getClusterTime,
 		Hosts:           n.config.listHosts(),
 		Logger:          n.config.Logger,
 	})
@@ -33,6 +35,14 @@ func (n *node) loadSecret() (tcpnet.Security, error) {
 	}
 	n.authenticator = auth.NewAuthenticator(keyring, userDirectory{n})
 	return keyring, nil
+}
+
+// getClusterTime needs a core that has started.
+func (n *node) getClusterTime() (now time.Time, isAgreed bool) {
+	if now = n.core.Clock.GetAgreedTime(); now.IsZero() {
+		return n.core.Clock.Now(), false
+	}
+	return now, true
 }
 
 // listHosts returns the hosts of the node's listen and advertised addresses.

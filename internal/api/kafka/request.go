@@ -84,7 +84,7 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, wire.ErrMalformed)
 	case api.requiresLogin() && !c.login.isComplete():
 		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
-	case api.requiresLogin() && c.login.isExpired():
+	case api.requiresLogin() && c.isSessionExpired():
 		return errSessionExpired
 	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil && !c.awaitJoin():
 		c.server.stopListeningUntilJoined()

@@ -77,7 +77,9 @@ func (l *login) getMaxRequestBytes() uint32 {
 	}
 }
 
-func (l *login) isExpired() bool { return !l.expiresAt.IsZero() && !time.Now().Before(l.expiresAt) }
+func (c *connection) isSessionExpired() bool {
+	return !c.login.expiresAt.IsZero() && !c.server.config.Authenticator.GetTime().Before(c.login.expiresAt)
+}
 
 // completeHandshake performs the TLS handshake, and logs in the user of a client certificate. A SASL login may follow, and replaces that user.
 func (c *connection) completeHandshake(secured *tlsconn.Conn) (err error) {
@@ -161,7 +163,7 @@ func prepareSASLAuthenticate(c *connection, received *call, decoded kmsg.Request
 	case failure != nil:
 		response.ErrorCode, response.ErrorMessage = kerr.SaslAuthenticationFailed.Code, new(failure.Error())
 	case c.login.exchange == nil && !c.login.expiresAt.IsZero():
-		response.SessionLifetimeMillis = min(max(time.Until(c.login.expiresAt), time.Millisecond), maxAnnouncedLifetime).Milliseconds()
+		response.SessionLifetimeMillis = min(max(c.login.expiresAt.Sub(c.server.config.Authenticator.GetTime()), time.Millisecond), maxAnnouncedLifetime).Milliseconds()
 	}
 	c.answerCall(received, response)
 }

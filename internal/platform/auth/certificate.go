@@ -85,13 +85,17 @@ func (a *Authenticator) requestClientCertificates(adjust func(*tls.Config, *tls.
 // CheckCertificate authenticates the user that the common name of a client certificate names. chain is
 // the nonempty PeerCertificates of a connection with NewKafkaTLSConfig or NewAdminTLSConfig.
 func (a *Authenticator) CheckCertificate(ctx context.Context, chain []*x509.Certificate) (Principal, error) {
+	now, isAgreed := a.config.GetTime()
 	options := x509.VerifyOptions{
-		Roots: a.clientAuthorities.current.Load().pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		CurrentTime: now, Roots: a.clientAuthorities.current.Load().pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
 	verifiedChains, err := chain[0].Verify(options)
+	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired && !isAgreed {
+		return Principal{}, ErrUnknownTime
+	}
 	if err != nil {
 		return Principal{}, fmt.Errorf("%w: subject %.200q, issuer %.200q: %w", ErrInvalidCertificate, chain[0].Subject, chain[0].Issuer, err)
 	}

@@ -3,6 +3,7 @@ package auth_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -66,4 +67,24 @@ func TestClientAuthorityIsSeparateFromTheSecret(t *testing.T) {
 	require.NoError(t, err)
 	peerConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &keyPair, nil }
 	require.ErrorContains(t, connectWithConfig(t, node.GetPeerTLSConfig(), peerConfig), "unknown authority")
+}
+
+func TestOnlyAnAgreedClusterTimeRefusesCredentialsForTheirDates(t *testing.T) {
+	authority, issuer := authtest.NewClientAuthority(t, "clients"), authtest.StartIssuer(t, time.Hour)
+	chain, token := authority.IssueCertificate("read").Chain, issuer.IssueToken("read", authtest.Claims{"nbf": time.Now().Unix()})
+	var offset time.Duration
+	var isAgreed bool
+	authenticator, _ := startAuthenticator(t, auth.KeyringConfig{
+		ClientCAFile: authority.File, Tokens: writeKeySetFile(t, issuer), GetTime: func() (time.Time, bool) { return time.Now().Add(offset), isAgreed },
+	})
+	for _, offset = range []time.Duration{-48 * time.Hour, 0, 48 * time.Hour} {
+		for _, isAgreed = range []bool{false, true} {
+			_, certificateErr := authenticator.CheckCertificate(t.Context(), chain)
+			_, tokenErr := authenticator.CheckToken(t.Context(), token)
+			for _, err := range []error{certificateErr, tokenErr} {
+				require.Equal(t, offset != 0, err != nil, err)
+				require.Equal(t, offset != 0 && !isAgreed, errors.Is(err, auth.ErrUnknownTime), err)
+			}
+		}
+	}
 }

@@ -30,6 +30,8 @@ type KeyringConfig struct {
 	// ClientCAFile, if set, holds the authorities whose client certificates identify users.
 	ClientCAFile string
 	Tokens       TokenConfig
+	// GetTime returns the best estimate of the cluster time, and whether a majority of clocks confirms it. nil selects the local clock.
+	GetTime func() (now time.Time, isAgreed bool)
 	// Hosts are the DNS names and IP addresses of the node.
 	Hosts  []string
 	Logger *slog.Logger
@@ -58,6 +60,9 @@ type nodeKeys struct {
 
 // OpenKeyring reads the files and issues the node's certificate.
 func OpenKeyring(config KeyringConfig) (*Keyring, error) {
+	if config.GetTime == nil {
+		config.GetTime = func() (time.Time, bool) { return time.Now(), true }
+	}
 	k := &Keyring{config: config}
 	k.reloadWarnings.Interval = minWarningInterval
 	var err error
@@ -84,6 +89,12 @@ func OpenKeyring(config KeyringConfig) (*Keyring, error) {
 		k.keySource = keySetFile{file}
 	}
 	return k, nil
+}
+
+// GetTime returns the time by which tokens and client certificates expire.
+func (k *Keyring) GetTime() time.Time {
+	now, _ := k.config.GetTime()
+	return now
 }
 
 func parseKeyPair(contents [][]byte) (*tls.Certificate, error) {

@@ -23,6 +23,9 @@ const maxIssuerClockLead = time.Minute
 // ErrInvalidToken marks a bearer token that identifies no user.
 var ErrInvalidToken = errcode.New("invalid_token", "the token is refused")
 
+// ErrUnknownTime replaces a refusal for the dates of a token or a certificate while the node's clock may be wrong.
+var ErrUnknownTime = errcode.NewRetryable("unknown_time", "the token or certificate seems to be outside its validity, and the node does not know the cluster time")
+
 // signatureAlgorithms omits "none" and the symmetric ones, with which a public key would serve as a secret.
 var signatureAlgorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
@@ -89,8 +92,14 @@ func (a *Authenticator) CheckToken(ctx context.Context, encoded string) (Princip
 		return Principal{}, err
 	}
 	config := a.config.Tokens
-	if err := config.checkClaims(registered, time.Now()); err != nil {
+	if err := config.checkClaims(registered); err != nil {
 		return Principal{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	now, isAgreed := a.config.GetTime()
+	if err := checkDates(registered, now); err != nil && isAgreed {
+		return Principal{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	} else if err != nil {
+		return Principal{}, ErrUnknownTime
 	}
 	userName, isText := all[config.UserClaim].(string)
 	if !isText {
@@ -121,8 +130,7 @@ func (a *Authenticator) verifySignature(ctx context.Context, token *jwt.JSONWebT
 	}
 }
 
-func (c TokenConfig) checkClaims(claims jwt.Claims, now time.Time) error {
-	formatDate := func(date *jwt.NumericDate) string { return date.Time().UTC().Format(time.RFC3339) }
+func (c TokenConfig) checkClaims(claims jwt.Claims) error {
 	switch {
 	case claims.Issuer != c.Issuer:
 		return fmt.Errorf("its issuer is %.200q, expected %q", claims.Issuer, c.Issuer)
@@ -130,6 +138,13 @@ func (c TokenConfig) checkClaims(claims jwt.Claims, now time.Time) error {
 		return fmt.Errorf("its audience is %.200q, expected %q", strings.Join(claims.Audience, ","), c.Audience)
 	case claims.Expiry == nil:
 		return errors.New(`it lacks the claim "exp"`)
+	}
+	return nil
+}
+
+func checkDates(claims jwt.Claims, now time.Time) error {
+	formatDate := func(date *jwt.NumericDate) string { return date.Time().UTC().Format(time.RFC3339) }
+	switch {
 	case !now.Before(claims.Expiry.Time()):
 		return fmt.Errorf("it expired at %s", formatDate(claims.Expiry))
 	case claims.NotBefore != nil && claims.NotBefore.Time().After(now.Add(maxIssuerClockLead)):
