@@ -18,8 +18,14 @@ type chunkBuilder struct {
 }
 
 func (b *chunkBuilder) beginRewrite(rewriteID uint64, baseOffset, endOffset int64) {
-	b.chunk = partition.RewriteChunk{RewriteID: rewriteID, IsFirst: true, EndOffset: endOffset, Batches: b.chunk.Batches[:0]}
-	b.gapOffset, b.nextOffset = baseOffset, baseOffset
+	b.continueRewrite(rewriteID, baseOffset, endOffset)
+	b.chunk.IsFirst = true
+}
+
+// continueRewrite follows committed chunks that end at nextOffset.
+func (b *chunkBuilder) continueRewrite(rewriteID uint64, nextOffset, endOffset int64) {
+	b.chunk = partition.RewriteChunk{RewriteID: rewriteID, EndOffset: endOffset, Batches: b.chunk.Batches[:0]}
+	b.gapOffset, b.nextOffset = nextOffset, nextOffset
 }
 
 // addBatch replaces batch with kept, which is empty or spans its offsets. Only trimmed offsets may precede batch unreported.

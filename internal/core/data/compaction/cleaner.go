@@ -31,6 +31,8 @@ type cleaner struct {
 	run *run
 
 	retryAt, warnedAt time.Time
+	// hasFailed concerns the last pass.
+	hasFailed bool
 }
 
 // run is a pass, and the output that it has produced ahead of the steps.
@@ -43,6 +45,8 @@ type run struct {
 
 	// isAdvancing is set while another thread may use the pass.
 	isAdvancing bool
+	// isInterrupted is set if normal operation has ended the run, and hasReadError if the pass itself has failed.
+	isInterrupted, hasReadError bool
 
 	// next or err is set from the production of an output until deliver takes it.
 	next *output
@@ -67,11 +71,12 @@ func (c *cleaner) planStep(now time.Time) *leadertask.Step {
 			current.deliverOutput()
 		})
 	}
-	if rewriteID, isInProgress := c.target.Machine.GetLastRewriteID(); isInProgress && !c.target.Machine.IsSealed() {
+	planned := planPass(c.target.Machine, c.target.GetPolicy(), now)
+	isBlocked := planned == nil || c.target.IsPaused()
+	if rewriteID, isInProgress := c.target.Machine.GetLastRewriteID(); isInProgress && (isBlocked || c.hasFailed) && !c.target.Machine.IsSealed() {
 		return &leadertask.Step{Command: partition.EncodeAbandonRewrite(rewriteID, now), PlansNextStep: true}
 	}
-	planned := planPass(c.target.Machine, c.target.GetPolicy(), now)
-	if planned == nil || c.service.config.Loop.Now().Before(c.retryAt) || c.target.IsPaused() {
+	if isBlocked || c.service.config.Loop.Now().Before(c.retryAt) {
 		return nil
 	}
 	appendRate := planned.appendRate
@@ -126,7 +131,7 @@ func (c *cleaner) newStep(awaitOutput func(context.Context, func(*output, error)
 func (c *cleaner) startPass(ctx context.Context, done func(*output, error)) {
 	config := &c.service.config
 	var policy Policy
-	if _, isInProgress := c.target.Machine.GetLastRewriteID(); ctx.Err() == nil && !isInProgress {
+	if ctx.Err() == nil {
 		policy = c.target.GetPolicy()
 	}
 	planned := planPass(c.target.Machine, policy, config.GetAgreedTime())
@@ -136,7 +141,7 @@ func (c *cleaner) startPass(ctx context.Context, done func(*output, error)) {
 		return
 	}
 	c.run = &run{
-		pass:   c.service.newPass(c.target.Machine.Reader, planned),
+		pass:   c.service.acquirePass(c.target.Machine.Reader, planned),
 		policy: policy, startedAt: config.Loop.Now(), stepContext: ctx, deliver: done,
 	}
 	c.produceOutput(c.run)
@@ -153,8 +158,8 @@ func (c *cleaner) produceOutput(current *run) {
 	case !c.target.IsPaused():
 		current.isAdvancing = true
 		c.service.runPaced(current.pass, func(next *output, err error) {
-			if current.next, current.err, current.isAdvancing = next, err, false; c.run != current {
-				c.service.closePass(current.pass)
+			if current.next, current.err, current.hasReadError, current.isAdvancing = next, err, err != nil, false; c.run != current {
+				c.releasePass(current)
 			} else if next == nil && err == nil {
 				c.produceOutput(current)
 			} else {
@@ -169,14 +174,22 @@ func (c *cleaner) produceOutput(current *run) {
 	current.deliverOutput()
 }
 
+func (c *cleaner) releasePass(ended *run) {
+	if ended.isInterrupted && !ended.hasReadError {
+		c.service.retainPass(ended.pass)
+	} else {
+		c.service.closePass(ended.pass)
+	}
+}
+
 func (c *cleaner) endPass(err error) {
 	config := &c.service.config
 	now, startedAt, level := config.Loop.Now(), c.run.startedAt, slog.LevelDebug
-	if !c.run.isAdvancing {
-		c.service.closePass(c.run.pass)
-	}
-	c.run = nil
 	c.service.endTurn()
+	if c.run.isInterrupted = isInterruption(err); !c.run.isAdvancing {
+		c.releasePass(c.run)
+	}
+	c.run, c.hasFailed = nil, err != nil && !isInterruption(err)
 	switch stats := &c.service.stats; {
 	case err == nil:
 		stats.PassCount++

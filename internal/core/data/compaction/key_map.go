@@ -1,7 +1,10 @@
 package compaction
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"math"
 )
@@ -13,28 +16,45 @@ const (
 	growthFactor = 4
 )
 
-// keyHash is 96 bits of a salted SHA-256. A collision would remove a live record. For a full map and
+// keyHash is 96 bits of a keyed pseudorandom function. A collision would remove a live record. For a full map and
 // a billion lookups its probability is below 10^-13, and the salt keeps producers from searching for one.
 type keyHash struct {
 	high uint64
 	low  uint32
 }
 
+// maxCipherKeyBytes fills three blocks, up to which CBC-MAC is faster than SHA-256.
+const maxCipherKeyBytes = 3*aes.BlockSize - 1
+
 // keyHasher is not safe for concurrent use.
 type keyHasher struct {
-	input []byte // the salt, and the last key
+	cipher cipher.Block
+	input  []byte // the salt, and the last long key
+	sum    [sha256.Size]byte
 }
 
 const saltBytes = 8
 
 func newKeyHasher(salt uint64) keyHasher {
-	return keyHasher{input: binary.LittleEndian.AppendUint64(nil, salt)}
+	input := binary.LittleEndian.AppendUint64(nil, salt)
+	cipherKey := sha256.Sum256(input)
+	block, _ := aes.NewCipher(cipherKey[:aes.BlockSize]) // the size is valid
+	return keyHasher{cipher: block, input: input}
 }
 
 func (h *keyHasher) hashKey(key []byte) keyHash {
-	h.input = append(h.input[:saltBytes], key...)
-	sum := sha256.Sum256(h.input)
-	return keyHash{high: binary.LittleEndian.Uint64(sum[:]), low: binary.LittleEndian.Uint32(sum[8:])}
+	if len(key) > maxCipherKeyBytes {
+		h.input = append(h.input[:saltBytes], key...)
+		h.sum = sha256.Sum256(h.input)
+	} else { // the length comes first, as CBC-MAC requires for inputs of several lengths
+		h.sum = [sha256.Size]byte{byte(len(key))}
+		state := h.sum[:aes.BlockSize]
+		key = key[copy(state[1:], key):]
+		for h.cipher.Encrypt(state, state); len(key) > 0; h.cipher.Encrypt(state, state) {
+			key = key[subtle.XORBytes(state, state, key):]
+		}
+	}
+	return keyHash{high: binary.LittleEndian.Uint64(h.sum[:]), low: binary.LittleEndian.Uint32(h.sum[8:])}
 }
 
 // hashedRecord is a recordbatch.Record without its key.

@@ -32,3 +32,20 @@ func TestKeyMapGrowsToItsLimitAndThenAcceptsOnlyKnownKeys(t *testing.T) {
 	require.True(t, keys.isSuperseded(hashIndex(0), baseOffset+math.MaxUint32-2))
 	require.False(t, addKey(hashIndex(0), baseOffset+math.MaxUint32))
 }
+
+func TestHashDependsOnTheSaltTheLengthAndEachByte(t *testing.T) {
+	hashes := map[keyHash]bool{}
+	for salt := range uint64(2) {
+		hasher := newKeyHasher(salt)
+		for sizeBytes := range 2 * maxCipherKeyBytes {
+			for changedIndex := range sizeBytes + 1 {
+				key := make([]byte, sizeBytes+1)
+				key[changedIndex] = 1
+				hash := hasher.hashKey(key[:sizeBytes])
+				require.False(t, hashes[hash], "%x", key)
+				require.Equal(t, hash, hasher.hashKey(key[:sizeBytes]))
+				hashes[hash] = true
+			}
+		}
+	}
+}

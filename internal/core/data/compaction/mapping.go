@@ -30,7 +30,7 @@ func (p *pass) fillKeyMap() (*output, error) {
 		p.beginSpill()
 	case isStopped || p.scanner.offset >= p.plan.targetOffset:
 		p.result.CleanedOffset = p.plan.targetOffset
-		p.beginGroup(p.plan.resumeIndex)
+		p.beginFiltering()
 	}
 	return nil, err
 }
@@ -54,6 +54,7 @@ func (p *pass) beginSpill() {
 	p.scanner.seekSegment(p.plan.resumeIndex)
 	p.runStep = func() (*output, error) {
 		isFull := false
+		p.marks.positions = append(p.marks.positions, p.scanner.position)
 		isStopped, err := p.visitBuffer(func(record *hashedRecord) bool {
 			if !p.coverRecord(record) {
 				return false
@@ -67,7 +68,7 @@ func (p *pass) beginSpill() {
 		case isFull && p.result.CleanedOffset == mappedOffset:
 			p.spill.remove()
 			p.marks = markSet{}
-			p.beginGroup(p.plan.resumeIndex)
+			p.beginFiltering()
 		case isFull:
 			p.beginMarking()
 		case isStopped || p.scanner.offset >= p.plan.targetOffset:
@@ -99,7 +100,7 @@ func (p *pass) beginMarking() {
 		if bucketIndex == bucketCount {
 			p.spill.remove()
 			p.keys = keyMap{}
-			p.beginGroup(p.plan.resumeIndex)
+			p.beginFiltering()
 		}
 		return nil, nil
 	}

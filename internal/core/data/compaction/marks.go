@@ -9,6 +9,8 @@ type markSet struct {
 	firstNumbers []int
 	recordCount  int
 	words        []uint64
+	// positions has the start of each read, in order.
+	positions []position
 }
 
 // addRecord returns the next number. It must be called for each record of the covered segments, in order.
@@ -32,4 +34,15 @@ func (m *markSet) isMarked(segmentIndex, recordIndex int) bool {
 	}
 	number := m.firstNumbers[segmentIndex] + recordIndex
 	return number < m.recordCount && m.words[number/wordBits]&(1<<(number%wordBits)) != 0
+}
+
+// findPosition returns the last known position in a segment that is not after offset, or else one with offset 0 in that segment.
+func (m *markSet) findPosition(segmentIndex int, offset int64) position {
+	found := position{segmentIndex: segmentIndex}
+	for _, known := range m.positions {
+		if known.segmentIndex == segmentIndex && known.offset <= offset {
+			found = known
+		}
+	}
+	return found
 }

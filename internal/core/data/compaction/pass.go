@@ -33,6 +33,9 @@ func (l Limits) getBlockBytes() int {
 	return max(l.KeyMapBytes/4/bucketCount/entryBytes, 1) * entryBytes
 }
 
+// longRewriteDivisor is the ratio of Limits.ReportBytes to the sources of a rewrite that the next leader can continue.
+const longRewriteDivisor = 16
+
 // lookaheadCount is the number of records whose slots are loaded together.
 const lookaheadCount = 64
 
@@ -43,7 +46,7 @@ const lookaheadCount = 64
 //  2. Rewrite the segments that have removable records or should merge, oldest first.
 //  3. Record the result.
 //
-// A long pass reports that it has begun, and which segments it has filtered, so that the next leader resumes it.
+// A long pass reports that it has begun, and which segments it has filtered, so that the next leader resumes it; see resumption.go.
 // A tombstone is removed only by a later pass than the one that has removed the earlier records of its key,
 // so a pass can end at any step. Each of its commands is void after a rewrite that it has not made itself.
 type pass struct {
@@ -68,10 +71,15 @@ type pass struct {
 	isFiltering bool
 	// reportedBytes is scanner.totalBytes at the last report.
 	reportedBytes int64
+	hasReported   bool
 	// result.CleanedOffset is the end of the offsets that the first phase has covered so far.
 	result partition.PassResult
 	// groupEnd is the index after the segments that the current probe or rewrite concerns.
 	groupEnd int
+	// probed is the position before which its segment has no removable record.
+	probed position
+	// chunkStartBytes is scanner.totalBytes at the end of the previous chunk.
+	chunkStartBytes int64
 }
 
 // output is a command of a pass: chunk, or else result.
@@ -94,6 +102,7 @@ func (o *output) encode(now time.Time) []byte {
 
 // newPass returns a pass that may create the file spillPath. Its owner must call close.
 func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64, fileSystem vfs.FS, spillPath string) *pass {
+	planned.limitAttempt()
 	p := &pass{
 		plan: planned, limits: limits, hasher: newKeyHasher(salt),
 		scanner: scanner{reader: reader, segments: planned.segments, startOffset: planned.startOffset, readBytes: limits.ReadBytes},
@@ -106,7 +115,7 @@ func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64
 	if firstOffset := planned.getFirstMappedOffset(); firstOffset < planned.targetOffset {
 		p.beginMapping(firstOffset)
 	} else {
-		p.beginGroup(planned.resumeIndex)
+		p.beginFiltering()
 	}
 	return p
 }
@@ -114,7 +123,7 @@ func newPass(reader *partition.Reader, planned *plan, limits Limits, salt uint64
 // advance reads about Limits.ReadBytes, and processes them. It blocks. An output is valid until the next call, and
 // must commit before a later one is proposed. The pass ends with an error, or with the output that isLast.
 func (p *pass) advance() (*output, error) {
-	if !p.isFiltering && p.reportedBytes == 0 && p.isReportDue() {
+	if !p.isFiltering && !p.hasReported && p.isReportDue() {
 		return p.reportProgress(p.plan.targetOffset, p.plan.resumed.ResumeOffset, p.plan.resumed.AttemptCount+1), nil
 	}
 	return p.runStep()
@@ -130,7 +139,8 @@ func (p *pass) isReportDue() bool {
 func (p *pass) reportProgress(targetOffset, resumeOffset int64, attemptCount int) *output {
 	report := p.result
 	report.IsUnfinished, report.CleanedOffset, report.ResumeOffset, report.AttemptCount = true, targetOffset, resumeOffset, attemptCount
-	p.reportedBytes = p.scanner.totalBytes
+	report.PolicyDigest, report.PlannedMillis = p.plan.policyDigest, p.plan.plannedAt.UnixMilli()
+	p.reportedBytes, p.hasReported = p.scanner.totalBytes, true
 	return &output{result: &report}
 }
 
@@ -187,18 +197,33 @@ func (p *pass) isRemovable(record *hashedRecord) bool {
 		p.marks.isMarked(p.scanner.segmentIndex, record.number) || record.hasKey && p.keys.slots != nil && p.keys.isSuperseded(record.hash, record.offset)
 }
 
+// beginFiltering starts the second phase at the first unfiltered segment.
+func (p *pass) beginFiltering() {
+	p.isFiltering, p.result.CleanedOffset = true, min(p.result.CleanedOffset, p.plan.targetOffset)
+	if staged := p.plan.staged; staged != nil {
+		p.runAfterReport(p.plan.resumeIndex, func() { p.continueRewrite(*staged) })
+	} else {
+		p.beginGroup(p.plan.resumeIndex)
+	}
+}
+
+// runAfterReport reports that the segments before index are filtered, and then calls begin.
+func (p *pass) runAfterReport(index int, begin func()) {
+	p.runStep = func() (*output, error) {
+		report := p.reportProgress(p.result.CleanedOffset, p.plan.segments[index].BaseOffset, 0)
+		begin()
+		return report, nil
+	}
+}
+
 // beginGroup continues the second phase at a segment.
 func (p *pass) beginGroup(index int) {
-	if p.isFiltering = true; index == len(p.plan.segments) || p.plan.segments[index].BaseOffset >= p.result.CleanedOffset {
+	if index == len(p.plan.segments) || p.plan.segments[index].BaseOffset >= p.result.CleanedOffset {
 		p.runStep = func() (*output, error) { return &output{result: &p.result}, nil }
 		return
 	}
 	if index > p.plan.resumeIndex && p.isReportDue() {
-		p.runStep = func() (*output, error) {
-			report := p.reportProgress(p.result.CleanedOffset, p.plan.segments[index].BaseOffset, 0)
-			p.beginGroup(index)
-			return report, nil
-		}
+		p.runAfterReport(index, func() { p.beginGroup(index) })
 		return
 	}
 	var isMergeDue bool
@@ -206,7 +231,9 @@ func (p *pass) beginGroup(index int) {
 		p.beginRewrite(index)
 		return
 	}
-	p.scanner.seekSegment(index)
+	if p.scanner.seekSegment(index); p.probed.segmentIndex == index {
+		p.scanner.seekPosition(p.probed)
+	}
 	p.runStep = p.probeSegment
 }
 
@@ -219,11 +246,26 @@ func (p *pass) probeSegment() (*output, error) {
 		p.beginRewrite(p.scanner.segmentIndex)
 	case p.scanner.isAtSegmentEnd():
 		p.beginGroup(p.scanner.segmentIndex + 1)
+	default:
+		p.probed = p.scanner.position
 	}
 	return nil, err
 }
 
+// beginRewrite reports first if the rewrite is long, or if the replicated state has a report, which must describe the rewrite.
 func (p *pass) beginRewrite(index int) {
+	var sourceBytes int64
+	for _, source := range p.plan.segments[index:p.groupEnd] {
+		sourceBytes += source.BatchBytes
+	}
+	if p.hasReported || p.plan.resumed.IsUnfinished || sourceBytes > p.limits.ReportBytes/longRewriteDivisor {
+		p.runAfterReport(index, func() { p.beginChunks(index) })
+	} else {
+		p.beginChunks(index)
+	}
+}
+
+func (p *pass) beginChunks(index int) {
 	p.result.LastRewriteID++
 	p.scanner.seekSegment(index)
 	p.runStep = func() (*output, error) { // the previous chunk is valid until now
@@ -239,6 +281,11 @@ func (p *pass) buildChunk() (*output, error) {
 	}
 	for p.builder.getChunkBytes() < p.limits.ChunkBytes && !p.builder.isComplete() {
 		batch, firstNumber := p.scanner.takeBatch()
+		// After an interruption, a long run of removed records must not be lost to the next one.
+		if batch == nil && p.plan.resumed.IsUnfinished && p.scanner.totalBytes-p.chunkStartBytes > p.limits.ReportBytes/longRewriteDivisor {
+			p.builder.closeGap(p.builder.nextOffset)
+			break
+		}
 		if batch == nil {
 			return nil, nil
 		}
@@ -249,7 +296,7 @@ func (p *pass) buildChunk() (*output, error) {
 		p.builder.addBatch(batch, kept)
 	}
 	next := &output{removesRecords: p.builder.isComplete(), chunk: p.builder.takeChunk()}
-	if next.removesRecords {
+	if p.chunkStartBytes = p.scanner.totalBytes; next.removesRecords {
 		p.beginGroup(p.groupEnd)
 	}
 	return next, nil

@@ -42,6 +42,9 @@ type plan struct {
 	// resumed is the report of an earlier pass that this one continues, or zero. resumeIndex is the first segment that it has not filtered.
 	resumed     partition.PassResult
 	resumeIndex int
+	// staged is the rewrite of those segments that the earlier pass has begun, or nil.
+	staged       *segment.RewriteProgress
+	policyDigest uint64
 
 	maxMergedBytes  int64
 	maxMergedMillis int64 // 0 is unlimited
@@ -49,7 +52,7 @@ type plan struct {
 	appendRate float64
 }
 
-// planPass returns nil unless a pass is due. No rewrite may be in progress.
+// planPass returns nil unless a pass is due, and can continue any rewrite that is in progress.
 func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	if !policy.IsEnabled || now.IsZero() || machine.IsSealed() {
 		return nil
@@ -90,6 +93,10 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	if planned.targetOffset = endOffset; state.Unfinished.IsUnfinished {
 		planned.resumePass(state.Unfinished)
 	}
+	planned.policyDigest, planned.staged = policy.computeDigest(), machine.GetRewriteProgress()
+	if planned.staged != nil && !planned.canContinueRewrite(*planned.staged) {
+		return nil
+	}
 	planned.lastRewriteID, _ = machine.GetLastRewriteID()
 	planned.maxMergedBytes = machine.ChooseSegmentBytes(policy.Segments)
 	if retention := policy.Segments.RetentionTime; retention > 0 {
@@ -97,21 +104,6 @@ func planPass(machine *partition.Machine, policy Policy, now time.Time) *plan {
 	}
 	planned.appendRate = float64(dirtyBytes) * 1000 / float64(max(dirtyAgeMillis, 1000))
 	return &planned
-}
-
-// maxFullAttemptCount is the number of passes that may begin at one offset before each further one maps half as many offsets.
-const maxFullAttemptCount = 2
-
-// resumePass skips the segments that report covers. The plan may then claim no more than those have been filtered for.
-func (p *plan) resumePass(report partition.PassResult) {
-	p.resumed, p.expiredOffset = report, min(p.expiredOffset, report.ExpiredOffset)
-	p.targetOffset = min(p.targetOffset, max(report.CleanedOffset, p.dirtyOffset))
-	if firstOffset := p.getFirstMappedOffset(); report.AttemptCount >= maxFullAttemptCount { // leaderships are shorter than the mapping
-		p.targetOffset -= (p.targetOffset - firstOffset) / 2
-	}
-	for p.resumeIndex < len(p.segments) && p.segments[p.resumeIndex].EndOffset <= report.ResumeOffset {
-		p.resumeIndex++
-	}
 }
 
 // getFirstMappedOffset returns the start of the records that may supersede one that remains to be filtered.

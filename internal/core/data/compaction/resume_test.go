@@ -108,8 +108,76 @@ func TestLeadershipsShorterThanAPassCompactTheWholeLog(t *testing.T) {
 				}
 				require.Greater(t, l.machine.GetCleanedOffset(), cleanedOffset)
 			}
-			require.Greater(t, l.service.GetStats().InterruptedPassCount, uint64(10))
+			require.Greater(t, l.service.GetStats().InterruptedPassCount, uint64(5))
 			require.Zero(t, l.disk.CountBytes(temporaryDirectory))
 		})
 	}
+}
+
+// No leader returns, so each starts the first phase again.
+func TestLeadersWithoutARetainedPassCompactTheWholeLog(t *testing.T) {
+	l := newTestNode(t, 1, Limits{ReadBytes: 200, ReportBytes: 400}).addLeader()
+	l.policy.Segments.SegmentBytes = 1000
+	l.appendUpdatedKeys(500)
+	leadershipBytes := uint64(len(l.readBatches()) / 5)
+	for count := 0; l.model.FindRemovable() != nil; count++ {
+		require.Less(t, count, 300)
+		endBytes := l.service.GetStats().ReadBytes + leadershipBytes
+		l.simulator.RunUntil(time.Minute, func() bool { return l.service.GetStats().ReadBytes >= endBytes })
+		l.runner.EndLeadership()
+		l.simulator.RunFor(100 * time.Millisecond)
+		l.service.closeRetained()
+	}
+}
+
+// Three nodes lead in turn, each for less than the rewrite of one segment.
+func TestRotatingLeadersFinishAPassWithoutRepeatingWork(t *testing.T) {
+	for _, keyMapBytes := range []int{512, 1 << 20} {
+		for seed := range uint64(5) {
+			l := newTestNode(t, seed, Limits{KeyMapBytes: keyMapBytes, ReadBytes: 200, ChunkBytes: 100, ReportBytes: 400}).addLeader()
+			l.policy.Segments.SegmentBytes = 4000
+			l.appendUpdatedKeys(500)
+			logBytes, random := uint64(len(l.readBatches())), l.simulator.NewRandom()
+			var retained [3]*pass
+			for index := 0; l.service.GetStats().PassCount == 0; index++ {
+				require.Less(t, index, 500)
+				l.service.retained, l.service.retainedExpiry = retained[index%3], l.loop.PostAfter(time.Hour, func() {})
+				endBytes := l.service.GetStats().ReadBytes + 600 + random.Uint64N(600)
+				l.simulator.RunUntil(time.Minute, func() bool { return l.service.GetStats().ReadBytes >= endBytes })
+				l.runner.EndLeadership()
+				l.simulator.RunUntil(time.Minute, func() bool { return l.service.retained != nil })
+				retained[index%3] = l.service.retained
+				l.service.retainedExpiry.Stop()
+			}
+			require.NoError(t, l.model.FindRemovable())
+			lastRewriteID, _ := l.machine.GetLastRewriteID()
+			require.LessOrEqual(t, int(lastRewriteID), len(l.listSegments()), "a rewrite was abandoned")
+			require.Less(t, l.service.GetStats().ReadBytes, 7*logBytes)
+		}
+	}
+}
+
+func TestNextLeaderAbandonsTheChunksOfAnotherPolicy(t *testing.T) {
+	for _, isPolicyChanged := range []bool{false, true} {
+		l := newTestNode(t, 1, Limits{ReadBytes: 200, ChunkBytes: 100, ReportBytes: 400}).addLeader()
+		l.appendUpdatedKeys(100)
+		l.waitForStagedRewrite()
+		l.runner.EndLeadership()
+		expectedID := uint64(1)
+		if isPolicyChanged {
+			l.policy.MinLagMillis, expectedID = 1, 2
+		}
+		l.simulator.RunFor(10 * passTime)
+		require.NoError(t, l.model.FindRemovable())
+		require.Equal(t, expectedID, l.listSegments()[0].RewriteID)
+	}
+}
+
+func TestInterruptedPassReleasesItsSpillFile(t *testing.T) {
+	l := newTestNode(t, 1, smallLimits).addLeader()
+	l.appendUpdatedKeys(300)
+	require.True(t, l.simulator.RunUntil(time.Minute, func() bool { return l.disk.CountBytes(temporaryDirectory) > 0 }))
+	l.policy.IsEnabled = false
+	l.simulator.RunFor(retentionTime + time.Second)
+	l.requireNoSpillFile()
 }

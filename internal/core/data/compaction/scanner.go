@@ -16,16 +16,37 @@ type scanner struct {
 	startOffset int64
 	readBytes   int
 
-	segmentIndex int
-	offset       int64 // follows the last batch that takeBatch has returned
-	// recordNumber counts the records of the segment before the next batch. It is valid after seekSegment.
-	recordNumber int
-	buffer       []byte
-	unread       []byte // of buffer
+	position
+	buffer []byte
+	unread []byte // of buffer
 	// aborted has the aborted transactions of buffer, by producer and marker offset.
 	aborted []partition.AbortedRange
 
 	totalBytes int64
+}
+
+// position locates the next batch of a scanner.
+type position struct {
+	segmentIndex int
+	offset       int64 // follows the last batch that takeBatch has returned
+	// recordNumber counts the records of the segment before the next batch. It is valid after seekSegment.
+	recordNumber int
+}
+
+// seekPosition takes an earlier position, or one before the start of its segment.
+func (s *scanner) seekPosition(target position) {
+	if s.seekSegment(target.segmentIndex); target.offset > s.offset {
+		s.position = target
+	}
+}
+
+// skipBatches reads once, and drops the batches before offset. It blocks.
+func (s *scanner) skipBatches(offset int64) error {
+	err := s.fillBuffer()
+	for err == nil && len(s.unread) > 0 && s.offset < offset {
+		s.takeBatch()
+	}
+	return err
 }
 
 // seekSegment makes the first retained batch of a segment the next one.

@@ -30,6 +30,8 @@ const (
 	// append rate of the partitions that wait for it. A pass at a dirty ratio of 0.5 has that much work per dirty byte.
 	minReservedRate    = 16 << 20
 	reservedWorkFactor = 4
+	// retentionTime is how long an interrupted pass keeps its memory and its spill file.
+	retentionTime = 30 * time.Second
 )
 
 // Config holds the dependencies of a Service.
@@ -71,6 +73,9 @@ type Service struct {
 	appendRate float64
 	// startedPassCount names the spill files.
 	startedPassCount int
+	// retained is the last interrupted pass, or nil. It is nil while a pass runs.
+	retained       *pass
+	retainedExpiry sched.Timer
 }
 
 // turn is one partition's request to run a pass.
@@ -129,10 +134,35 @@ func (s *Service) endTurn() {
 
 func (s *Service) hasWaitingTurns() bool { return s.turns.Len() > 1 }
 
-func (s *Service) newPass(reader *partition.Reader, planned *plan) *pass {
+// acquirePass returns the retained pass if that can follow planned, and otherwise a new one.
+func (s *Service) acquirePass(reader *partition.Reader, planned *plan) *pass {
+	if retained := s.retained; retained != nil && retained.scanner.reader == reader && retained.adoptPlan(planned) {
+		s.retainedExpiry.Stop()
+		s.retained = nil
+		return retained
+	}
+	s.closeRetained()
 	s.startedPassCount++
 	spillPath := filepath.Join(s.config.TemporaryDirectory, fmt.Sprint("compaction-", s.startedPassCount))
 	return newPass(reader, planned, s.config.Limits, s.config.Random.Uint64(), s.config.FS, spillPath)
+}
+
+// retainPass requires that interrupted does not advance. It closes the pass if another may be about to start.
+func (s *Service) retainPass(interrupted *pass) {
+	s.closeRetained()
+	if s.turns.Len() > 0 {
+		s.closePass(interrupted)
+		return
+	}
+	s.retained, s.retainedExpiry = interrupted, s.config.Loop.PostAfter(retentionTime, s.closeRetained)
+}
+
+func (s *Service) closeRetained() {
+	if s.retained != nil {
+		s.retainedExpiry.Stop()
+		s.closePass(s.retained)
+		s.retained = nil
+	}
 }
 
 // closePass requires that ended does not advance.

@@ -52,10 +52,14 @@ type PassResult struct {
 
 	// IsUnfinished marks a report from which another pass can resume. The other fields then describe
 	// only the segments before ResumeOffset, and CleanedOffset is the end of the records that supersede.
+	// They also describe a rewrite that begins at ResumeOffset, whose installation advances that offset.
 	IsUnfinished bool  `cbor:"5,keyasint,omitempty"`
 	ResumeOffset int64 `cbor:"6,keyasint,omitempty"`
 	// AttemptCount is the number of passes that have begun at ResumeOffset.
 	AttemptCount int `cbor:"7,keyasint,omitempty"`
+	// PolicyDigest and PlannedMillis identify the policy and the time by which the pass removes records.
+	PolicyDigest  uint64 `cbor:"8,keyasint,omitempty"`
+	PlannedMillis int64  `cbor:"9,keyasint,omitempty"`
 }
 
 // addPass returns s after result, which committed at nowMillis.
@@ -122,6 +126,9 @@ func (m *Machine) GetLastRewriteID() (rewriteID uint64, isInProgress bool) {
 	return m.log.GetLastRewriteID()
 }
 
+// GetRewriteProgress returns nil unless a rewrite is in progress.
+func (m *Machine) GetRewriteProgress() *segment.RewriteProgress { return m.log.GetRewriteProgress() }
+
 func (m *Machine) setCleaningState(state CleaningState) {
 	m.cleaning = state
 	m.cleanedOffset.Store(state.CleanedOffset)
@@ -155,6 +162,9 @@ func (m *Machine) applyRewriteChunk(body []byte) error {
 	if err := m.log.ExtendRewrite(chunk.RewriteID, chunk.Batches); err != nil || !m.log.IsRewriteComplete() {
 		return err
 	}
+	if report, installed := &m.cleaning.Unfinished, m.log.GetRewriteProgress(); report.IsUnfinished && report.ResumeOffset == installed.BaseOffset {
+		report.ResumeOffset, report.AttemptCount = installed.EndOffset, 0
+	}
 	return m.log.InstallRewrite(chunk.RewriteID)
 }
 
@@ -165,7 +175,7 @@ func (m *Machine) applyPassResult(body []byte, nowMillis int64) error {
 		return err
 	case nowMillis == statemachine.UnknownMillis || result.CleanedOffset > m.GetOffsets().End:
 		return fmt.Errorf("the pass %+v has no time, or exceeds the end offset %d: %w", result, m.GetOffsets().End, codec.ErrMalformed)
-	case isInProgress || lastID != result.LastRewriteID:
+	case isInProgress && !result.IsUnfinished || lastID != result.LastRewriteID:
 		return fmt.Errorf("expected rewrite %d to be the last, actual %d: %w", result.LastRewriteID, lastID, segment.ErrStaleEdit)
 	}
 	m.setCleaningState(m.cleaning.addPass(result, nowMillis))

@@ -16,6 +16,18 @@ func (l *Log) GetLastRewriteID() (rewriteID uint64, isInProgress bool) {
 	return l.layout.lastRewriteID, l.layout.rewrite != nil
 }
 
+// RewriteProgress describes a rewrite of the segments from BaseOffset to EndOffset, whose output ends at NextOffset.
+type RewriteProgress struct{ BaseOffset, NextOffset, EndOffset int64 }
+
+// GetRewriteProgress returns nil unless a rewrite is in progress.
+func (l *Log) GetRewriteProgress() *RewriteProgress {
+	current := l.layout.rewrite
+	if current == nil {
+		return nil
+	}
+	return &RewriteProgress{BaseOffset: current.output.baseOffset, NextOffset: current.output.end.offset, EndOffset: current.endOffset}
+}
+
 // BeginRewrite abandons the current rewrite, and begins one of the segments from baseOffset to endOffset.
 // The error wraps ErrStaleEdit unless those are rolled and local, and rewriteID follows GetLastRewriteID.
 func (l *Log) BeginRewrite(rewriteID uint64, baseOffset, endOffset int64) error {
