@@ -46,6 +46,10 @@ func listChangeRequests() []kmsg.Request {
 			ResourceType: topicType, ResourceName: "events",
 			Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: setting, Value: new("70000")}},
 		}}},
+		&kmsg.AlterPartitionAssignmentsRequest{Topics: []kmsg.AlterPartitionAssignmentsRequestTopic{
+			{Topic: "events", Partitions: []reassignment{{Replicas: []int32{3, 2, 1}}}},
+		}},
+		&kmsg.AlterUserSCRAMCredentialsRequest{Upsertions: []upsertion{newUpsertion("billing", account.SHA256)}},
 		&kmsg.DeleteTopicsRequest{TopicNames: []string{"events"}},
 		&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
 			ResourceType: kmsg.ACLResourceTypeGroup, ResourceName: "billing", Principal: "User:*", Host: "*",
@@ -125,7 +129,7 @@ func (h *harness) waitForDisconnects() {
 func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
 	h := newChangeHarness(t)
 	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat, kmsg.DescribeACLs, kmsg.DescribeProducers}
-	keys = append(keys, kmsg.ElectLeaders, kmsg.AlterPartitionAssignments, kmsg.DescribeUserSCRAMCredentials, kmsg.AlterUserSCRAMCredentials) // they change nothing
+	keys = append(keys, kmsg.ElectLeaders, kmsg.DescribeUserSCRAMCredentials) // they change nothing
 	for _, request := range listChangeRequests() {
 		effectCount := h.countEffects()
 		client.callAPI(request)

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
-	"github.com/churnlog/churnlog/internal/platform/logging"
 )
 
 // maxACLFilterCount bounds the comparisons of one request with all rules.
@@ -22,53 +20,48 @@ const maxACLFilterCount = 1000
 var securityDisabledRefusal = newRefusal(kerr.SecurityDisabled, "the node runs without --secret-file, so it checks no ACL")
 
 // syncACLs authorizes a request of an ACL API, and returns a current view. After a deletion, no abandoned creation takes effect.
-func (c *connection) syncACLs(ctx context.Context, current *call) (view *metadata.View, refused refusal) {
-	topics, refused := c.syncAuthorized(ctx, current)
+func (a *adminCall) syncACLs() (view *metadata.View, refused refusal) {
+	topics, refused := a.syncAuthorized(0)
 	switch {
 	case refused.code != 0:
 		return nil, refused
-	case c.server.config.Authenticator == nil:
+	case a.server.config.Authenticator == nil:
 		return nil, securityDisabledRefusal
-	case current.key != kmsg.DeleteACLs || !topics.view.Supports(version.ACLs):
+	case a.call.key != kmsg.DeleteACLs || !topics.view.Supports(version.ACLs):
 		return topics.view, refusal{}
 	}
-	view, err := c.server.submitRequest(ctx, controller.Request{ChangeACLs: &metadata.ChangeACLs{}})
-	return view, translateControllerError(err)
+	view, err := a.server.submitRequest(a.ctx, controller.Request{ChangeACLs: &metadata.ChangeACLs{}})
+	return view, a.checkExit(translateControllerError(err))
 }
 
 // submitACLChanges commits rules in changes of the largest size, and returns the outcome for each.
-func (c *connection) submitACLChanges(ctx context.Context, rules []acl.Rule, isDeletion bool) (outcomes []refusal) {
+func (a *adminCall) submitACLChanges(rules []acl.Rule, isDeletion bool) (outcomes []refusal) {
 	for chunk := range slices.Chunk(rules, metadata.MaxACLChangeCount) {
 		change := &metadata.ChangeACLs{Added: chunk}
 		if isDeletion {
 			change = &metadata.ChangeACLs{Deleted: chunk}
 		}
-		c.server.config.Logger.With(logging.Audit).Info("submitting a change of ACLs", "client_address", c.socket.RemoteAddr().String(),
-			"client_user", c.login.GetUserName(), "added", fmt.Sprint(change.Added), "deleted", fmt.Sprint(change.Deleted))
-		_, err := c.server.submitRequest(ctx, controller.Request{ChangeACLs: change})
-		outcomes = append(outcomes, slices.Repeat([]refusal{translateControllerError(err)}, len(chunk))...)
+		a.logChange("submitting a change of ACLs", "added", fmt.Sprint(change.Added), "deleted", fmt.Sprint(change.Deleted))
+		_, err := a.server.submitRequest(a.ctx, controller.Request{ChangeACLs: change})
+		outcomes = append(outcomes, slices.Repeat([]refusal{a.checkExit(translateControllerError(err))}, len(chunk))...)
 	}
 	return outcomes
 }
 
-func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLsRequest) error {
-	ctx, cancel := c.newAdminContext(0)
-	defer cancel()
+func (a *adminCall) describeACLs(request *kmsg.DescribeACLsRequest) kmsg.Response {
 	filter := &aclFilter{
 		ResourceType: request.ResourceType, ResourceName: request.ResourceName, ResourcePatternType: request.ResourcePatternType,
 		Principal: request.Principal, Host: request.Host, Operation: request.Operation, PermissionType: request.PermissionType,
 	}
-	view, refused := c.syncACLs(ctx, current)
+	view, refused := a.syncACLs()
 	response := request.ResponseKind().(*kmsg.DescribeACLsResponse)
 	if refused = cmp.Or(refused, validateFilter(filter)); refused.code != 0 {
 		response.ErrorCode, response.ErrorMessage = refused.code, refused.message
-		return c.answerUnlessExiting(current, response, refused)
+		return response
 	}
-	memory, err := c.reserveResponseElements(len(view.GetACLs().ListRules()))
-	if err != nil {
-		return err
+	if !a.reserveElements(len(view.GetACLs().ListRules())) {
+		return nil
 	}
-	defer memory.Release()
 	resourceIndexes := map[acl.Rule]int{}
 	for _, rule := range view.GetACLs().ListRules() {
 		if !matchesFilter(filter, rule) {
@@ -86,13 +79,11 @@ func (c *connection) serveDescribeACLs(current *call, request *kmsg.DescribeACLs
 			Principal: described.Principal, Host: described.Host, Operation: described.Operation, PermissionType: described.PermissionType,
 		})
 	}
-	return c.answerUnlessExiting(current, response)
+	return response
 }
 
-func (c *connection) serveCreateACLs(current *call, request *kmsg.CreateACLsRequest) error {
-	ctx, cancel := c.newAdminContext(0)
-	defer cancel()
-	view, requestRefusal := c.syncACLs(ctx, current)
+func (a *adminCall) createACLs(request *kmsg.CreateACLsRequest) kmsg.Response {
+	view, requestRefusal := a.syncACLs()
 	refusals := slices.Repeat([]refusal{requestRefusal}, len(request.Creations))
 	var rules []acl.Rule
 	var ruleIndexes []int // in the request
@@ -105,21 +96,19 @@ func (c *connection) serveCreateACLs(current *call, request *kmsg.CreateACLsRequ
 			rules, ruleIndexes = append(rules, rule), append(ruleIndexes, index)
 		}
 	}
-	for index, outcome := range c.submitACLChanges(ctx, rules, false) {
+	for index, outcome := range a.submitACLChanges(rules, false) {
 		refusals[ruleIndexes[index]] = outcome
 	}
 	response := request.ResponseKind().(*kmsg.CreateACLsResponse)
 	for _, refused := range refusals {
 		response.Results = append(response.Results, kmsg.CreateACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
 	}
-	return c.answerUnlessExiting(current, response, refusals...)
+	return response
 }
 
-// serveDeleteACLs lists each deleted rule under the first filter that matches it.
-func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequest) error {
-	ctx, cancel := c.newAdminContext(0)
-	defer cancel()
-	view, requestRefusal := c.syncACLs(ctx, current)
+// deleteACLs lists each deleted rule under the first filter that matches it.
+func (a *adminCall) deleteACLs(request *kmsg.DeleteACLsRequest) kmsg.Response {
+	view, requestRefusal := a.syncACLs()
 	if requestRefusal.code == 0 && len(request.Filters) > maxACLFilterCount {
 		requestRefusal = newRefusal(kerr.InvalidRequest, "the request has %d filters: the limit is %d", len(request.Filters), maxACLFilterCount)
 	}
@@ -129,7 +118,7 @@ func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequ
 		response.Results = append(response.Results, kmsg.DeleteACLsResponseResult{ErrorCode: refused.code, ErrorMessage: refused.message})
 	}
 	if requestRefusal.code != 0 {
-		return c.answerUnlessExiting(current, response, requestRefusal)
+		return response
 	}
 	var rules []acl.Rule
 	var results []*kmsg.DeleteACLsResponseResult // parallel to rules
@@ -141,16 +130,14 @@ func (c *connection) serveDeleteACLs(current *call, request *kmsg.DeleteACLsRequ
 			}
 		}
 	}
-	outcomes := c.submitACLChanges(ctx, rules, true)
-	memory, err := c.reserveResponseElements(len(rules))
-	if err != nil {
-		return err
+	outcomes := a.submitACLChanges(rules, true)
+	if !a.reserveElements(len(rules)) {
+		return nil
 	}
-	defer memory.Release()
 	for index, outcome := range outcomes {
 		described := describeRule(rules[index])
 		described.ErrorCode, described.ErrorMessage = outcome.code, outcome.message
 		results[index].MatchingACLs = append(results[index].MatchingACLs, described)
 	}
-	return c.answerUnlessExiting(current, response, outcomes...)
+	return response
 }

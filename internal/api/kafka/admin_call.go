@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
+	"github.com/churnlog/churnlog/internal/platform/logging"
 )
 
 // adminCall is a call of an admin API while the writer serves it, off the loop.
@@ -56,4 +57,10 @@ func (a *adminCall) checkExit(refused refusal) refusal {
 func (a *adminCall) reserveElements(elementCount int) bool {
 	a.responseMemory, a.err = a.call.client.reserveResponseElements(elementCount)
 	return a.err == nil
+}
+
+// logChange writes to the audit log.
+func (a *adminCall) logChange(message string, attributes ...any) {
+	c := a.call.client
+	a.server.config.Logger.With(logging.Audit, "client_address", c.socket.RemoteAddr().String(), "client_user", c.login.GetUserName()).Info(message, attributes...)
 }

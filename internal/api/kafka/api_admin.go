@@ -22,10 +22,10 @@ func listAdminAPIs() []*api {
 		newAPI(kmsg.ListPartitionReassignments, 0, 0, access.DescribeCluster, serveAdminAPI((*adminCall).listReassignments)),
 		newAPI(kmsg.AlterPartitionAssignments, 0, 1, access.AlterCluster, serveAdminAPI((*adminCall).alterReassignments)),
 		newAPI(kmsg.ElectLeaders, 1, 2, access.AlterCluster, serveAdminAPI((*adminCall).electLeaders)),
-		newAPI(kmsg.DescribeUserSCRAMCredentials, 0, 0, access.DescribeRules, serveOffloaded((*connection).serveDescribeUsers)),
-		newAPI(kmsg.AlterUserSCRAMCredentials, 0, 0, access.AdministerCluster, serveOffloaded((*connection).serveAlterUsers)),
-		newAPI(kmsg.DescribeACLs, 0, 3, access.DescribeRules, serveOffloaded((*connection).serveDescribeACLs)),
-		newAPI(kmsg.CreateACLs, 0, 3, access.AlterCluster, serveOffloaded((*connection).serveCreateACLs)),
-		newAPI(kmsg.DeleteACLs, 0, 3, access.AlterCluster, serveOffloaded((*connection).serveDeleteACLs)),
+		newAPI(kmsg.DescribeUserSCRAMCredentials, 0, 0, access.DescribeRules, serveAdminAPI((*adminCall).describeUsers)),
+		newAPI(kmsg.AlterUserSCRAMCredentials, 0, 0, access.AlterCluster, prepareAlterUsers),
+		newAPI(kmsg.DescribeACLs, 0, 3, access.DescribeRules, serveAdminAPI((*adminCall).describeACLs)),
+		newAPI(kmsg.CreateACLs, 0, 3, access.AlterCluster, serveAdminAPI((*adminCall).createACLs)),
+		newAPI(kmsg.DeleteACLs, 0, 3, access.AlterCluster, serveAdminAPI((*adminCall).deleteACLs)),
 	}
 }

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
-	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -112,23 +110,6 @@ type topicCatalog struct {
 // syncTopics returns the topics as of every change that was committed before the call.
 func (s *Server) syncTopics(ctx context.Context) topicCatalog {
 	return s.newCatalog(s.callController(ctx, s.config.Cluster.SyncView))
-}
-
-// syncAuthorized is syncTopics for an API that needs a permission on the cluster.
-func (c *connection) syncAuthorized(ctx context.Context, current *call) (topics topicCatalog, refused refusal) {
-	if refused := current.authorize(""); refused.code != 0 {
-		return topics, refused
-	}
-	topics = c.server.syncTopics(ctx)
-	return topics, topics.syncRefusal
-}
-
-// answerUnlessExiting closes the connection of an exiting node instead, after which the client repeats the request on another.
-func (c *connection) answerUnlessExiting(current *call, response kmsg.Response, refusals ...refusal) error {
-	if slices.Contains(refusals, exitRefusal) {
-		return errExiting
-	}
-	return c.output.WriteResponse(current.header, response)
 }
 
 // topicChange looks up one topic, and either submits its change or answers by itself.

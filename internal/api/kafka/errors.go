@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -60,6 +61,10 @@ var (
 		{metadata.ErrInvalidReplicaCount, kerr.InvalidReplicationFactor},
 		{metadata.ErrInvalidTopicSettings, kerr.InvalidConfig},
 		{metadata.ErrInvalidAssignment, kerr.InvalidReplicaAssignment},
+		{account.ErrInvalidCredential, kerr.UnacceptableCredential},
+		{metadata.ErrInvalidUserName, kerr.UnacceptableCredential},
+		{metadata.ErrPrivilegedUser, kerr.ClusterAuthorizationFailed},
+		{metadata.ErrTooManyUsers, kerr.PolicyViolation},
 		{acl.ErrInvalidRule, kerr.InvalidRequest},
 		{metadata.ErrUserNotFound, kerr.InvalidRequest},
 		{metadata.ErrTooManyACLs, kerr.PolicyViolation},

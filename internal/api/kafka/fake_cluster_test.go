@@ -258,6 +258,8 @@ func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.Vie
 		err = c.createTopic(*request.CreateTopic)
 	case request.ChangeACLs != nil:
 		err = c.commitOperation(metadata.Operation{ChangeACLs: request.ChangeACLs})
+	case request.ChangeCredentials != nil || request.DeleteUser != nil:
+		err = c.commitOperation(metadata.Operation{ChangeCredentials: request.ChangeCredentials, DeleteUser: request.DeleteUser})
 	case request.AlterTopic != nil:
 		err = c.alterTopic(*request.AlterTopic)
 	default:

@@ -12,9 +12,13 @@ type User struct {
 	Name      string    `cbor:"1,keyasint"`
 	Role      Role      `cbor:"2,keyasint"`
 	Verifiers Verifiers `cbor:"3,keyasint" json:"-"`
-	// Version is that of the view that created the user. It distinguishes users that
+	// Version is that of the view that created the user or last changed its password. It distinguishes users that
 	// had the same name.
 	Version uint64 `cbor:"4,keyasint"`
+	// CreationVersion is the first Version, or 0 if that is the only one. It and the factors need version.ClientCredentials.
+	CreationVersion uint64     `cbor:"95,keyasint,omitempty" json:",omitempty"`
+	SHA256Factors   KeyFactors `cbor:"96,keyasint,omitzero" json:"-"`
+	SHA512Factors   KeyFactors `cbor:"97,keyasint,omitzero" json:"-"`
 }
 
 // HasPassword is false for a user that only a certificate or a token identifies.

@@ -55,6 +55,7 @@ var (
 	ACLs                = Feature{"an ACL", V4}
 	Assignments         = Feature{"a manual replica assignment", V4}
 	Quotas              = Feature{"a quota", V4}
+	ClientCredentials   = Feature{"a SCRAM credential from a Kafka client", V4}
 	RestrictedRole      = Feature{"the role restricted", V4}
 	TopicDefaults       = Feature{"automatic creation or a default of topics", V4}
 	UnsubscribedOffsets = Feature{"the expiry of unsubscribed offsets", V4}

@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/xdg-go/scram"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/churnlog/churnlog/internal/base/account"
@@ -161,8 +161,12 @@ func (a *Authenticator) matchPassword(ctx context.Context, user account.User, pa
 	if a.passwords.contains(digest) { // the clients of one user often connect together
 		return true
 	}
-	verifier, err := deriveVerifier(scram.SHA256, deriveKeyFactors(a.directory.GetClusterID(), user.Name), password)
-	if err != nil || !hmac.Equal(verifier, user.Verifiers.SHA256[:]) {
+	credential, _ := user.GetCredential(account.SHA256)
+	if stronger, exists := user.GetCredential(account.SHA512); exists && (stronger.Factors != account.KeyFactors{} || slices.Max(credential.Verifier) == 0) {
+		credential = stronger // only a Kafka admin client can make the two passwords differ
+	}
+	verifier, err := deriveVerifier(scramHashes[credential.Mechanism], resolveKeyFactors(a.directory.GetClusterID(), user.Name, credential.Factors), password)
+	if err != nil || !hmac.Equal(verifier, credential.Verifier) {
 		return false
 	}
 	a.passwords.add(digest)
@@ -182,6 +186,7 @@ type passwordCache struct {
 func (c *passwordCache) computeDigest(user account.User, password string) passwordDigest {
 	hash := hmac.New(sha256.New, c.key)
 	hash.Write(user.Verifiers.SHA256[:])
+	hash.Write(user.Verifiers.SHA512[:])
 	hash.Write([]byte(password))
 	return passwordDigest(hash.Sum(nil))
 }

@@ -2,8 +2,12 @@ package auth_test
 
 import (
 	"context"
+	"crypto/pbkdf2"
+	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/json"
 	"fmt"
+	"hash"
 	"os"
 	"strings"
 	"testing"
@@ -80,6 +84,36 @@ func TestEveryMechanismFollowsChangesOfUsers(t *testing.T) {
 			requireLogin("write", "new password", account.RoleNone, auth.ErrInvalidCredentials)
 			require.True(t, authenticator.IsRevoked(second))
 		})
+	}
+}
+
+func TestCredentialOfAClientReplacesThePassword(t *testing.T) {
+	for name, mechanism := range map[string]account.Mechanism{"SCRAM-SHA-256": account.SHA256, "SCRAM-SHA-512": account.SHA512} {
+		authenticator, directory := newAuthenticator(t)
+		previous, err := runExchange(t, authenticator, "PLAIN", "write", authtest.Password)
+		require.NoError(t, err)
+		newHash, salt := map[account.Mechanism]func() hash.Hash{account.SHA256: sha256.New, account.SHA512: sha512.New}[mechanism], []byte("s\x00\xfft")
+		saltedPassword, err := pbkdf2.Key(newHash, "new", salt, 5000, newHash().Size())
+		require.NoError(t, err)
+		credential, err := auth.NewCredential(mechanism, 5000, salt, saltedPassword)
+		require.NoError(t, err)
+		directory.ChangeCredentials("write", credential)
+
+		_, err = runExchange(t, authenticator, name, "write", "new")
+		require.Equal(t, auth.ErrUnconfirmedCredentials, err, "an outdated salt is no reason for a final refusal")
+		require.True(t, authenticator.IsRevoked(previous))
+		for _, used := range auth.ListMechanisms() {
+			_, err := runExchange(t, authenticator, used, "write", authtest.Password)
+			require.Equal(t, auth.ErrInvalidCredentials, err, used)
+			principal, _ := runExchange(t, authenticator, used, "write", "new")
+			require.Equal(t, used == name || used == "PLAIN", principal.Role == account.RoleWrite, used)
+		}
+		directory.ChangeCredentials("write", account.Credential{Mechanism: mechanism})
+		require.NoError(t, directory.SyncUsers(t.Context()))
+		for _, used := range auth.ListMechanisms() {
+			_, err := runExchange(t, authenticator, used, "write", "new")
+			require.Equal(t, auth.ErrInvalidCredentials, err, used)
+		}
 	}
 }
 
@@ -161,7 +195,7 @@ func TestReplacedSecretIsRevokedButInvalidFileIsIgnored(t *testing.T) {
 
 func TestUserIsPrintedWithoutVerifiers(t *testing.T) {
 	user, _ := authtest.NewDirectory(t).GetUser("read")
-	require.Equal(t, "{read read [redacted] 3}", fmt.Sprint(user))
+	require.Equal(t, "{read read [redacted] 3 0 { 0} { 0}}", fmt.Sprint(user))
 	encoded, err := json.Marshal(user)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"Name": "read", "Role": 1, "Version":3}`, string(encoded))

@@ -47,9 +47,9 @@ func (a *Authenticator) StartExchange(mechanism string) Exchange {
 	exchange := &scramExchange{authenticator: a, serverNonce: rand.Text()}
 	switch mechanism {
 	case mechanismSCRAM256:
-		exchange.hash, exchange.selectVerifier = scram.SHA256, func(v account.Verifiers) []byte { return v.SHA256[:] }
+		exchange.mechanism = account.SHA256
 	case mechanismSCRAM512:
-		exchange.hash, exchange.selectVerifier = scram.SHA512, func(v account.Verifiers) []byte { return v.SHA512[:] }
+		exchange.mechanism = account.SHA512
 	case mechanismPlain:
 		return a.answerPlain
 	case MechanismOAuthBearer:
@@ -84,17 +84,16 @@ func checkAuthorizationID(authorizationID, userName string) error {
 	return nil
 }
 
-// scramExchange implements RFC 5802. Its first reply does not depend on the stored user,
-// so it looks the user up only for the proof, and replays the conversation with each
-// version of the user that it tries.
+// scramExchange implements RFC 5802. Its first reply depends on the stored user only if a client
+// has chosen the salt. For the proof, it replays the conversation with each version of the user that it tries.
 type scramExchange struct {
-	authenticator  *Authenticator
-	hash           scram.HashGeneratorFcn
-	selectVerifier func(account.Verifiers) []byte
-	serverNonce    string
+	authenticator *Authenticator
+	mechanism     account.Mechanism
+	serverNonce   string
 
 	// The remaining fields are empty until the first message is answered.
 	firstMessage, firstReply, userName string
+	sentFactors                        account.KeyFactors
 }
 
 func (e *scramExchange) answerMessage(ctx context.Context, message string) (reply string, principal Principal, err error) {
@@ -105,19 +104,29 @@ func (e *scramExchange) answerMessage(ctx context.Context, message string) (repl
 	if nonceField, _, _ := strings.Cut(e.firstReply, ","); !strings.Contains(message, ","+nonceField+",") {
 		return "", Principal{}, errNonceMismatch
 	}
+	var credential account.Credential
 	principal, err = e.authenticator.checkUser(ctx, e.userName, func(_ context.Context, user account.User) bool {
-		conversation, _, err := e.startConversation(user.Verifiers)
+		credential, _ = user.GetCredential(e.mechanism)
+		conversation, _, err := e.startConversation(func(string) account.Credential { return credential })
 		if err == nil {
 			reply, err = conversation.Step(message)
 		}
 		return err == nil && conversation.Valid()
 	})
+	if err != nil && credential.Factors != e.sentFactors {
+		err = ErrUnconfirmedCredentials // the client's next attempt gets the current salt
+	}
 	return reply, principal, err
 }
 
 func (e *scramExchange) answerFirstMessage(message string) (string, error) {
 	e.firstMessage = message
-	conversation, reply, err := e.startConversation(account.Verifiers{})
+	conversation, reply, err := e.startConversation(func(userName string) account.Credential {
+		user, _ := e.authenticator.directory.GetUser(userName)
+		credential, _ := user.GetCredential(e.mechanism)
+		e.sentFactors = credential.Factors
+		return credential
+	})
 	if err != nil {
 		return "", errMalformedMessage
 	}
@@ -126,13 +135,13 @@ func (e *scramExchange) answerFirstMessage(message string) (string, error) {
 }
 
 // startConversation returns a conversation that has answered the first message.
-func (e *scramExchange) startConversation(verifiers account.Verifiers) (conversation *scram.ServerConversation, reply string, err error) {
-	verifier := e.selectVerifier(verifiers)
-	server, err := e.hash.NewServer(func(userName string) (scram.StoredCredentials, error) {
+func (e *scramExchange) startConversation(getCredential func(userName string) account.Credential) (conversation *scram.ServerConversation, reply string, err error) {
+	server, err := scramHashes[e.mechanism].NewServer(func(userName string) (scram.StoredCredentials, error) {
+		credential := getCredential(userName)
 		return scram.StoredCredentials{
-			KeyFactors: deriveKeyFactors(e.authenticator.directory.GetClusterID(), userName),
-			StoredKey:  verifier[:len(verifier)/2],
-			ServerKey:  verifier[len(verifier)/2:],
+			KeyFactors: resolveKeyFactors(e.authenticator.directory.GetClusterID(), userName, credential.Factors),
+			StoredKey:  credential.Verifier[:len(credential.Verifier)/2],
+			ServerKey:  credential.Verifier[len(credential.Verifier)/2:],
 		}, nil
 	})
 	if err != nil {

@@ -1,7 +1,9 @@
 package auth
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +22,7 @@ const (
 	// reserved, so no stored user has the name.
 	secretUserName = "__secret"
 	// IterationCount is the minimum of RFC 7677. A SCRAM client pays it per connection.
-	IterationCount = 4096
+	IterationCount = account.MinIterationCount
 
 	minPasswordBytes = 8
 	maxPasswordBytes = 256
@@ -38,6 +40,38 @@ func DeriveVerifiers(clusterID identity.ClusterID, userName, password string) (a
 	copy(verifiers.SHA256[:], verifier256)
 	copy(verifiers.SHA512[:], verifier512)
 	return verifiers, errors.Join(err256, err512)
+}
+
+var scramHashes = map[account.Mechanism]scram.HashGeneratorFcn{account.SHA256: scram.SHA256, account.SHA512: scram.SHA512}
+
+// NewCredential returns the credential of a password that a client has salted, as in RFC 5802. The error wraps account.ErrInvalidCredential.
+func NewCredential(mechanism account.Mechanism, iterationCount int, salt, saltedPassword []byte) (account.Credential, error) {
+	credential, newHash := account.Credential{Mechanism: mechanism}, scramHashes[mechanism]
+	if newHash == nil {
+		return credential, credential.Validate()
+	}
+	storedKey := newHash()
+	if len(saltedPassword) != storedKey.Size() {
+		return credential, fmt.Errorf("%w: expected a salted password of %d bytes, actual %d", account.ErrInvalidCredential, storedKey.Size(), len(saltedPassword))
+	}
+	deriveKey := func(label string) []byte {
+		key := hmac.New(newHash, saltedPassword)
+		key.Write([]byte(label))
+		return key.Sum(nil)
+	}
+	storedKey.Write(deriveKey("Client Key"))
+	credential.Verifier = slices.Concat(storedKey.Sum(nil), deriveKey("Server Key"))
+	credential.Factors = account.KeyFactors{Salt: hex.EncodeToString(salt), IterationCount: iterationCount}
+	return credential, credential.Validate()
+}
+
+// resolveKeyFactors returns those of a client, or else those of the cluster.
+func resolveKeyFactors(clusterID identity.ClusterID, userName string, chosen account.KeyFactors) scram.KeyFactors {
+	if chosen == (account.KeyFactors{}) {
+		return deriveKeyFactors(clusterID, userName)
+	}
+	salt, _ := hex.DecodeString(chosen.Salt) // NewCredential has encoded it
+	return scram.KeyFactors{Salt: string(salt), Iters: chosen.IterationCount}
 }
 
 // deriveKeyFactors returns a salt that is unique to the cluster and the name. SCRAM

@@ -164,6 +164,8 @@ func (r *Request) GetScope() (scope fence.Scope, needsTicket bool) {
 		return newScope("user", r.CreateUser.Name)
 	case r.DeleteUser != nil:
 		return newScope("user", r.DeleteUser.Name)
+	case r.ChangeCredentials != nil:
+		return newScope("user", r.ChangeCredentials.Name)
 	case r.SetPreferredLeader != nil:
 		return newScope("group", r.SetPreferredLeader.GroupID)
 	case r.ChangeSettings != nil:
@@ -213,6 +215,8 @@ func (r *Request) getReversalVersion(view *metadata.View) uint64 {
 		changeVersion = r.ChangeACLs.GetReversalVersion(view)
 	case r.ChangeQuotas != nil:
 		changeVersion = r.ChangeQuotas.GetReversalVersion(view)
+	case r.ChangeCredentials != nil:
+		changeVersion = r.ChangeCredentials.GetReversalVersion(view)
 	case r.SetPreferredLeader != nil:
 		group, _ := view.GetGroup(r.SetPreferredLeader.GroupID)
 		changeVersion, isInEffect = group.Version, !hasEffect(view, metadata.Operation{SetPreferredLeader: r.SetPreferredLeader})

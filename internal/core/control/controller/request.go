@@ -20,11 +20,12 @@ type Request struct {
 	UndrainNode *UndrainNode `cbor:"5,keyasint,omitempty"`
 	RemoveNode  *RemoveNode  `cbor:"6,keyasint,omitempty"`
 
-	CreateUser         *metadata.CreateUser   `cbor:"18,keyasint,omitempty"`
-	DeleteUser         *metadata.DeleteUser   `cbor:"19,keyasint,omitempty"`
-	ChangeACLs         *metadata.ChangeACLs   `cbor:"90,keyasint,omitempty"`
-	ChangeQuotas       *metadata.ChangeQuotas `cbor:"92,keyasint,omitempty"`
-	CreateCoordinators *CreateCoordinators    `cbor:"13,keyasint,omitempty"`
+	CreateUser         *metadata.CreateUser        `cbor:"18,keyasint,omitempty"`
+	DeleteUser         *metadata.DeleteUser        `cbor:"19,keyasint,omitempty"`
+	ChangeACLs         *metadata.ChangeACLs        `cbor:"90,keyasint,omitempty"`
+	ChangeQuotas       *metadata.ChangeQuotas      `cbor:"92,keyasint,omitempty"`
+	ChangeCredentials  *metadata.ChangeCredentials `cbor:"95,keyasint,omitempty"`
+	CreateCoordinators *CreateCoordinators         `cbor:"13,keyasint,omitempty"`
 
 	StartMaintenance   *StartMaintenance            `cbor:"24,keyasint,omitempty"`
 	EndMaintenance     *EndMaintenance              `cbor:"25,keyasint,omitempty"`
@@ -156,8 +157,8 @@ func (c *Controller) executeRequest(request Request, propose proposer, done func
 			metadata.Operation{EndAssignment: &metadata.EndAssignment{GroupID: request.SetPreferredLeader.GroupID}}), done)
 	case request.ChangeSettings != nil || request.SetPreferredLeader != nil:
 		proposeOperation(metadata.Operation{ChangeSettings: request.ChangeSettings, SetPreferredLeader: request.SetPreferredLeader})
-	case request.CreateUser != nil || request.DeleteUser != nil:
-		proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser})
+	case request.CreateUser != nil || request.DeleteUser != nil || request.ChangeCredentials != nil:
+		proposeOperation(metadata.Operation{CreateUser: request.CreateUser, DeleteUser: request.DeleteUser, ChangeCredentials: request.ChangeCredentials})
 	case request.ChangeACLs != nil || request.ChangeQuotas != nil:
 		proposeOperation(metadata.Operation{ChangeACLs: request.ChangeACLs, ChangeQuotas: request.ChangeQuotas})
 	case request.SetRemoteStore != nil || request.AdvanceOwnerToken != nil:

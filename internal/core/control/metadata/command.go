@@ -57,6 +57,7 @@ type Operation struct {
 	Recover            *Recover            `cbor:"32,keyasint,omitempty"`
 	ResizeTopic        *ResizeTopic        `cbor:"100,keyasint,omitempty"`
 	EndAssignment      *EndAssignment      `cbor:"101,keyasint,omitempty"`
+	ChangeCredentials  *ChangeCredentials  `cbor:"95,keyasint,omitempty"`
 	SetRemoteStore     *SetRemoteStore     `cbor:"60,keyasint,omitempty"`
 	ChangeACLs         *ChangeACLs         `cbor:"90,keyasint,omitempty"`
 	ChangeQuotas       *ChangeQuotas       `cbor:"92,keyasint,omitempty"`
@@ -105,6 +106,8 @@ func (o *Operation) apply(t *transaction) error {
 		return o.CreateUser.apply(t)
 	case o.DeleteUser != nil:
 		return o.DeleteUser.apply(t)
+	case o.ChangeCredentials != nil:
+		return o.ChangeCredentials.apply(t)
 	case o.ChangeACLs != nil:
 		return o.ChangeACLs.apply(t)
 	case o.ChangeQuotas != nil:

@@ -76,14 +76,14 @@ func (o *CreateUser) apply(t *transaction) error {
 	return nil
 }
 
-// DeleteUser removes the user that has both Name and Version, with its ACLs and quotas. An absent user counts as deleted.
+// DeleteUser removes the user that has Name and has had Version, with its ACLs and quotas. An absent user counts as deleted.
 type DeleteUser struct {
 	Name    string `cbor:"1,keyasint"`
 	Version uint64 `cbor:"2,keyasint"`
 }
 
 func (o *DeleteUser) apply(t *transaction) error {
-	if user, exists := t.GetUser(o.Name); exists && user.Version == o.Version {
+	if user, exists := t.GetUser(o.Name); exists && cmp.Or(user.CreationVersion, user.Version) <= o.Version && o.Version <= user.Version {
 		t.UserDeletionVersion = t.Version
 		t.users.delete(o.Name)
 		t.writeACLs(t.acls.ApplyChanges(nil, t.acls.ListUserRules(o.Name)))

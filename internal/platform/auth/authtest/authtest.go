@@ -85,6 +85,16 @@ func (d *Directory) PutUser(name string, role account.Role, password string) {
 	d.committed[name] = account.User{Name: name, Role: role, Verifiers: verifiers, Version: d.version}
 }
 
+// ChangeCredentials changes those of an existing user.
+func (d *Directory) ChangeCredentials(name string, credentials ...account.Credential) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	user := d.committed[name].ApplyCredentials(credentials)
+	d.version++
+	user.Version = d.version
+	d.committed[name] = user
+}
+
 // DeleteUser deletes a user.
 func (d *Directory) DeleteUser(name string) {
 	d.mutex.Lock()
