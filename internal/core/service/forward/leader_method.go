@@ -44,11 +44,11 @@ func (m LeaderMethod[Request, Response]) Handle(r *Router, handler func(groupID 
 	})
 }
 
-// Call invokes m on the leader of a group, which it looks for until timeout. done runs
-// exactly once, in a later task.
+// Call invokes m on the leader of a group, which it looks for until timeout, or for cutOffSearchTimeout
+// on a node that is cut off. done runs exactly once, in a later task.
 func (m LeaderMethod[Request, Response]) Call(r *Router, groupID identity.GroupID, request Request, timeout time.Duration, done func(Response, error)) {
 	loop := r.config.Loop
-	deadline := loop.Now().Add(timeout)
+	deadline, cutOffDeadline := loop.Now().Add(timeout), loop.Now().Add(cutOffSearchTimeout)
 	search := &route{router: r, groupID: groupID, searchDeadline: deadline}
 	var sendRequest func()
 	sendRequest = func() {
@@ -67,7 +67,7 @@ func (m LeaderMethod[Request, Response]) Call(r *Router, groupID identity.GroupI
 			if !loop.Now().Before(deadline) {
 				search.awaitedChannel = nil
 			}
-			if delay, isRetried := search.planRetry(); isRetried && isRefusal(outcome) {
+			if delay, isRetried := search.planRetry(); isRetried && isRefusal(outcome) && (loop.Now().Before(cutOffDeadline) || !search.isCutOff()) {
 				loop.PostAfter(delay, sendRequest)
 				return
 			}

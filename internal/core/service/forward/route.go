@@ -19,6 +19,8 @@ const (
 	// searchRoundTripCount extends the search by a handover, a handshake and the attempts on other members.
 	searchRoundTripCount   = 10
 	maxLeaderSearchTimeout = 5 * time.Second
+	// cutOffSearchTimeout lets a client try another node before its session or transaction times out.
+	cutOffSearchTimeout = 500 * time.Millisecond
 	// leaderSearchInterval separates the attempts while no newer leader is known.
 	leaderSearchInterval = 10 * time.Millisecond
 )
@@ -39,6 +41,21 @@ type route struct {
 func (r *route) awaitsLeader() bool {
 	c, cluster := r.awaitedChannel, r.router.config.Cluster
 	return c != nil && r.router.channels[c.nodeID] == c && cluster.GetLeader(r.groupID).NodeID == c.nodeID && cluster.IsLive(c.nodeID)
+}
+
+// isCutOff reports whether this node reaches neither the controller nor a majority of the group's voters.
+func (r *route) isCutOff() bool {
+	cluster, liveCount := r.router.config.Cluster, 0
+	if cluster.HasControllerContact() || cluster.IsRetired() {
+		return false
+	}
+	group, _ := cluster.GetView().GetGroup(r.groupID)
+	for member := range group.Members() {
+		if member.NodeID == cluster.GetNodeID() || cluster.IsLive(member.NodeID) {
+			liveCount++
+		}
+	}
+	return liveCount <= len(group.Voters)/2
 }
 
 // destination is the node of an attempt, and the group's known term when it was chosen.

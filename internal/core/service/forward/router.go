@@ -45,6 +45,7 @@ type Cluster interface {
 	GetView() *metadata.View
 	IsLive(identity.NodeID) bool
 	IsRetired() bool
+	HasControllerContact() bool
 	GetLeader(identity.GroupID) replica.Leader
 	ObserveLeader(identity.GroupID, replica.Leader)
 	GetAddresses(identity.NodeID) network.Addresses
