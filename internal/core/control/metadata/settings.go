@@ -44,6 +44,8 @@ type Settings struct {
 	// DeletedNames has the hash and the deletion time of each topic that CheckAutoCreation may refuse, in hexadecimal.
 	// Its changes leave Version unchanged.
 	DeletedNames string `cbor:"122,keyasint,omitempty"`
+	// DeletedNameFilter has the names for which DeletedNames had no room, as a nameFilter in hexadecimal.
+	DeletedNameFilter string `cbor:"129,keyasint,omitempty"`
 }
 
 // DefaultSettings returns the settings of a new cluster.

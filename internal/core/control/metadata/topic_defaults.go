@@ -18,8 +18,9 @@ const (
 	maxDeletedNameCount = 128
 	// deletedNameBytes is the size of an element of Settings.DeletedNames.
 	deletedNameBytes = 16
-	// anyNameHash replaces the hashes that exceed maxDeletedNameCount.
-	anyNameHash = 0
+	// The names that exceed maxDeletedNameCount move to a Bloom filter. With 1,000 names, it matches 0.5% of the others.
+	nameFilterBytes     = 2048
+	nameFilterHashCount = 3
 )
 
 // TopicDefaults is what a creation copies into its topic, unless it chooses another value. Zero fields select the built-in defaults.
@@ -66,12 +67,56 @@ func (v *View) CheckAutoCreation(name string, now time.Time) error {
 	if !v.AutoCreatesTopics() {
 		return fmt.Errorf("%w: %q, and automatic creation is off", ErrTopicNotFound, name)
 	}
+	hash, filter := xxhash.Sum64String(name), decodeNameFilter(v.Settings.DeletedNameFilter, now.UnixMilli())
+	isDeleted := filter.mayContain(hash)
 	for names := decodeNames(v.Settings.DeletedNames); len(names) >= deletedNameBytes; names = names[deletedNameBytes:] {
-		if hash := binary.BigEndian.Uint64(names); (hash == anyNameHash || hash == xxhash.Sum64String(name)) && isRecentDeletion(names, now.UnixMilli()) {
-			return fmt.Errorf("%w: %q may have been deleted within the last %v", ErrTopicNotFound, name, AutoCreationPause)
-		}
+		isDeleted = isDeleted || binary.BigEndian.Uint64(names) == hash && isRecentDeletion(names[8:], now.UnixMilli())
+	}
+	if isDeleted {
+		return fmt.Errorf("%w: %q may have been deleted within the last %v", ErrTopicNotFound, name, AutoCreationPause)
 	}
 	return nil
+}
+
+// nameFilter is nil, or the time of the last addition (8 bytes) and then nameFilterBytes of bits.
+type nameFilter []byte
+
+// decodeNameFilter returns nil for an expired filter.
+func decodeNameFilter(text string, nowMillis int64) nameFilter {
+	if filter := decodeNames(text); len(filter) == 8+nameFilterBytes && isRecentDeletion(filter, nowMillis) {
+		return filter
+	}
+	return nil
+}
+
+// locateBit returns the byte and the mask of one of the bits of hash.
+func (f nameFilter) locateBit(hash uint64, index int) (*byte, byte) {
+	position := hash >> (16 * index) % (8 * nameFilterBytes)
+	return &f[8+position/8], 1 << (position % 8)
+}
+
+func (f nameFilter) mayContain(hash uint64) bool {
+	for index := 0; index < nameFilterHashCount && f != nil; index++ {
+		if bits, mask := f.locateBit(hash, index); *bits&mask == 0 {
+			return false
+		}
+	}
+	return f != nil
+}
+
+// addNames takes the elements of Settings.DeletedNames, and returns the resulting filter.
+func (f nameFilter) addNames(names []byte, nowMillis int64) nameFilter {
+	if f == nil {
+		f = make(nameFilter, 8+nameFilterBytes)
+	}
+	binary.BigEndian.PutUint64(f, uint64(nowMillis))
+	for ; len(names) > 0; names = names[deletedNameBytes:] {
+		for index := range nameFilterHashCount {
+			bits, mask := f.locateBit(binary.BigEndian.Uint64(names), index)
+			*bits |= mask
+		}
+	}
+	return f
 }
 
 func decodeNames(text string) []byte {
@@ -80,8 +125,8 @@ func decodeNames(text string) []byte {
 }
 
 // isRecentDeletion also bounds the effect of a time that was ahead.
-func isRecentDeletion(element []byte, nowMillis int64) bool {
-	ageMillis := nowMillis - int64(binary.BigEndian.Uint64(element[8:]))
+func isRecentDeletion(encodedMillis []byte, nowMillis int64) bool {
+	ageMillis := nowMillis - int64(binary.BigEndian.Uint64(encodedMillis))
 	return max(ageMillis, -ageMillis) < AutoCreationPause.Milliseconds()
 }
 
@@ -92,13 +137,14 @@ func (t *transaction) recordDeletedName(name string, nowMillis int64) {
 	}
 	var kept []byte
 	for names := decodeNames(t.Settings.DeletedNames); len(names) >= deletedNameBytes; names = names[deletedNameBytes:] {
-		if isRecentDeletion(names, nowMillis) {
+		if isRecentDeletion(names[8:], nowMillis) {
 			kept = append(kept, names[:deletedNameBytes]...)
 		}
 	}
-	hash := xxhash.Sum64String(name)
+	hash, filter := xxhash.Sum64String(name), decodeNameFilter(t.Settings.DeletedNameFilter, nowMillis)
 	if len(kept) == maxDeletedNameCount*deletedNameBytes {
-		kept, hash = nil, anyNameHash
+		kept, filter = nil, filter.addNames(kept, nowMillis)
 	}
+	t.Settings.DeletedNameFilter = hex.EncodeToString(filter)
 	t.Settings.DeletedNames = hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(kept, hash), uint64(nowMillis)))
 }

@@ -43,7 +43,9 @@ func TestEveryRecentlyDeletedNameIsRefusedInBoundedSpace(t *testing.T) {
 		require.Error(t, view.CheckAutoCreation(name, now.Add(AutoCreationPause-time.Second)))
 		require.Error(t, view.CheckAutoCreation("0", now))
 		require.NoError(t, view.CheckAutoCreation(name, now.Add(AutoCreationPause)))
-		require.Equal(t, index < maxDeletedNameCount, view.CheckAutoCreation("other", now) == nil)
+		require.Error(t, view.CheckAutoCreation(fmt.Sprint(index/2), now))
+		require.NoError(t, view.CheckAutoCreation("other", now))
+		require.LessOrEqual(t, len(view.Settings.DeletedNameFilter), 2*(8+nameFilterBytes))
 		require.LessOrEqual(t, len(view.Settings.DeletedNames), 2*maxDeletedNameCount*deletedNameBytes)
 	}
 }
