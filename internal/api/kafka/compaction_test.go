@@ -85,3 +85,15 @@ func TestCleanupPolicyIsAListAndDecidesAboutKeysAndTrims(t *testing.T) {
 		requireCode(t, step.trimErr, client.callAPI(trim).(*kmsg.DeleteRecordsResponse).Topics[0].Partitions[0].ErrorCode, step.expected)
 	}
 }
+
+func TestRefusalNamesTheRecordsWithoutAKey(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.activateVersion(version.V4)
+	client := h.connect()
+	client.callAPI(&kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{newCreation("events", 1, 1, "cleanup.policy", "compact")}})
+	request := newProduceRequest("events", recordbatchtest.Batch{Records: []recordbatchtest.Record{{Key: []byte("a")}, {}, {Key: []byte{}}, {}}}.Encode())
+	request.Version = 8
+	result := client.callAPI(request).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+	requireCode(t, kerr.InvalidRecord, result.ErrorCode)
+	require.Equal(t, []kmsg.ProduceResponseTopicPartitionErrorRecord{{RelativeOffset: 1}, {RelativeOffset: 3}}, result.ErrorRecords)
+}

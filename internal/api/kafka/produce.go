@@ -204,6 +204,9 @@ func (p *produce) encodeCommands(view *metadata.View, targets []target, firstInd
 			return index
 		}
 		batch.result.ErrorCode, batch.result.ErrorMessage = refused.code, refused.message
+		if refused.code == kerr.InvalidRecord.Code && rules.RequiresKeys {
+			batch.result.ErrorRecords = describeNullKeys(t.batch, budget)
+		}
 		if batch.proposal.GroupID = t.groupID; refused.code == 0 && rules.IsTransactional {
 			p.transaction.valid = append(p.transaction.valid, validBatch{index, digest})
 		} else if refused.code == 0 {
@@ -249,6 +252,15 @@ func validateBatch(batch []byte, rules recordbatch.Rules, budget *recordbatch.Bu
 		}
 	}
 	return digest, translateError(err, batchErrorCodes, kerr.InvalidRecord), !errors.Is(err, recordbatch.ErrOverBudget)
+}
+
+// describeNullKeys lets a client tell the invalid records of a refused batch from the others.
+func describeNullKeys(batch []byte, budget *recordbatch.Budget) (described []kmsg.ProduceResponseTopicPartitionErrorRecord) {
+	const maxRecordCount = 100
+	for _, index := range recordbatch.ListNullKeys(batch, maxRecordCount, budget) {
+		described = append(described, kmsg.ProduceResponseTopicPartitionErrorRecord{RelativeOffset: index})
+	}
+	return described
 }
 
 func (p *produce) writeResponse() error {

@@ -173,3 +173,19 @@ func validateHeader(header Header, isTransactional bool) error {
 	}
 	return nil
 }
+
+// ListNullKeys returns the indexes of the first maxCount records without a key, or fewer if batch is invalid or exceeds budget.
+func ListNullKeys(batch []byte, maxCount int, budget *Budget) (indexes []int32) {
+	if validateFraming(batch) != nil {
+		return nil
+	}
+	index := int32(0)
+	_ = visitRecords(batch, budget, true, func(_, _ int64, content []byte) bool {
+		if parseKey(0, content).Key == nil {
+			indexes = append(indexes, index)
+		}
+		index++
+		return len(indexes) < maxCount
+	})
+	return indexes
+}
