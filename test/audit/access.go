@@ -13,6 +13,7 @@ import (
 	"github.com/churnlog/churnlog/internal/testing/poll"
 	"github.com/churnlog/churnlog/test/audit/client"
 	"github.com/churnlog/churnlog/test/audit/history"
+	"github.com/churnlog/churnlog/test/audit/login"
 )
 
 // permission is a request of one user, and the ACL that alone decides it.
@@ -81,6 +82,11 @@ func (r *run) startAccessChecks(ctx context.Context, writers *workers) (err erro
 			return p.user != name || p.subject == "other transaction" && !r.HasTransactions
 		})
 		for index := range r.NodeCount {
+			if endpoint = endpoints[name]; index%3 != 0 { // the rules must not depend on the kind of login
+				if endpoint, err = r.testbed.newIssuedEndpoint(r.testbed.issuer, index%3 == 1, name, login.Audience, time.Now().Add(24*time.Hour)); err != nil {
+					return err
+				}
+			}
 			r.startProber(writers, endpoint, index%2 == 0, 100*time.Millisecond, func(p *prober) {
 				p.nodeIndex, p.expectedErrors = index, []error{kerr.OffsetOutOfRange, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.TransactionalIDAuthorizationFailed}
 				p.requestAccess(chooseOne(own))

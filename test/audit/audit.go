@@ -49,7 +49,9 @@ type Config struct {
 	HasTransactions, HasACLs bool
 	// HasVolumes adds power losses and full disks, and needs root. HasClockSteps needs the output of build-instrumented.
 	HasVolumes, HasClockSteps bool
-	Log                       io.Writer
+	// HasZones spreads the nodes over three zones, and makes most readers name one.
+	HasZones bool
+	Log      io.Writer
 }
 
 // Report is the result of a run.
@@ -95,6 +97,21 @@ func sleepRandomly(ctx context.Context, maxDelay time.Duration) bool {
 }
 
 func chooseOne[Element any](elements []Element) Element { return elements[rand.IntN(len(elements))] }
+
+// getZone returns the zone of a node, which is empty without HasZones.
+func (c *Config) getZone(nodeIndex int) string {
+	if !c.HasZones {
+		return ""
+	}
+	return fmt.Sprint("zone-", nodeIndex%3)
+}
+
+func (c *Config) chooseZone() string {
+	if rand.IntN(4) == 0 {
+		return ""
+	}
+	return c.getZone(rand.IntN(c.NodeCount))
+}
 
 // Run performs one audit. The error reports a failed set-up.
 func Run(ctx context.Context, config Config) (Report, error) {
@@ -145,7 +162,7 @@ func (r *run) runWorkloads(ctx context.Context) error {
 			r.startLateRequests(writers)
 		}
 		if r.HasACLs {
-			return r.startAccessChecks(ctx, writers)
+			return errors.Join(r.startAccessChecks(ctx, writers), r.startLoginChecks(ctx, writers))
 		}
 		return nil
 	}

@@ -37,6 +37,7 @@ var faultClasses = [][]fault{
 		{name: "cancel-drain", inject: func(i *injection) error { return i.drainNode("") }, isPlanned: true},
 		{name: "maintenance", inject: func(i *injection) error { return i.restartInMaintenance(i.ctx, i.churned, nil) }, restartsChurned: true, isPlanned: true},
 		{name: "change-replicas", inject: (*injection).changeReplicaCount, isPlanned: true},
+		{name: "reassign", inject: (*injection).reassignTopic, isPlanned: true},
 	},
 	{
 		{name: "kill", inject: func(i *injection) error { return i.restartNodes(i.chooseFew(), killNode) }},
@@ -72,6 +73,7 @@ var faultClasses = [][]fault{
 		{name: "idle", inject: (*injection).suspendWrites},
 		{name: "burst", inject: (*injection).appendBurst},
 		{name: "disk-limit", inject: (*injection).lowerDiskLimit},
+		{name: "change-assignments", inject: (*injection).disturbAssignments},
 		{name: "steady-load", inject: func(*injection) error { return nil }},
 	},
 	{

@@ -41,6 +41,8 @@ type injection struct {
 	// churned is the target of the round's churn. candidates are the nodes whose processes no churn operates, in random order.
 	churned    *devcluster.Node
 	candidates []*devcluster.Node
+	// isPlanned is set if the round has no other fault.
+	isPlanned bool
 }
 
 func newNemesis(r *run, enableFeatures func() error) *nemesis {
@@ -95,7 +97,7 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
 	n.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	base, losesState := injection{nemesis: n, ctx: ctx, churned: nodes[len(nodes)-1], candidates: nodes}, false
+	base, losesState := injection{nemesis: n, ctx: ctx, churned: nodes[len(nodes)-1], candidates: nodes, isPlanned: isPlanned}, false
 	errs := make([]error, len(faultClasses))
 	var injections sync.WaitGroup
 	for index, class := range faultClasses {

@@ -102,7 +102,7 @@ func (p *prober) fetchRecords(partition history.Partition) error {
 	}
 	request := kmsg.NewPtrFetchRequest()
 	request.ReplicaID, request.MaxWaitMillis, request.MinBytes, request.IsolationLevel = -1, rand.Int32N(50), 1, int8(rand.IntN(2))
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: partition.Topic}}
+	request.Rack, request.Topics = p.run.chooseZone(), []kmsg.FetchRequestTopic{{Topic: partition.Topic}}
 	for index, offset := range offsets {
 		fetched := kmsg.NewFetchRequestTopicPartition()
 		fetched.Partition, fetched.FetchOffset, fetched.PartitionMaxBytes = index, offset, 1+rand.Int32N(64<<10)
@@ -129,6 +129,9 @@ func (p *prober) addFetchResult(read history.Read, result *kmsg.FetchResponseTop
 	}
 	if result.ErrorCode != 0 {
 		return
+	}
+	if result.PreferredReadReplica >= 0 {
+		p.run.addCount("probe redirections", 1)
 	}
 	partition := read.Partition
 	options := kgo.ProcessFetchPartitionOpts{Offset: read.FromOffset, Topic: partition.Topic, Partition: partition.Index}

@@ -37,6 +37,7 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 		options.Endpoint = r.testbed.endpoint
 	}
 	options.Compression, options.PartitionCount = chooseOne(compressions), int(getPartitionCount(options.Topic))
+	options.Zone = r.chooseZone()
 	ctx, cancel := newTimeoutContext()
 	defer cancel()
 	opened, err := library.Open(ctx, options)

@@ -16,6 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 	"github.com/churnlog/churnlog/test/audit/client"
+	"github.com/churnlog/churnlog/test/audit/login"
 	"github.com/churnlog/churnlog/test/audit/store"
 	"github.com/churnlog/churnlog/test/audit/volume"
 )
@@ -35,6 +36,7 @@ type testbed struct {
 	// endpoint has the Kafka proxies, and on a secured cluster the login of an admin.
 	endpoint   client.Endpoint
 	secretFile string
+	issuer     *login.Issuer
 	volumes    []volume.Volume
 }
 
@@ -84,7 +86,13 @@ func (t *testbed) newCluster(name string, basePort int) (*devcluster.Cluster, er
 	})
 }
 
-func (t *testbed) createSecret(ctx context.Context) error {
+func (t *testbed) createSecret(ctx context.Context) (err error) {
+	if t.issuer, err = login.Start(); err != nil {
+		return err
+	}
+	if err := os.WriteFile(t.getPath("client-ca.pem"), t.issuer.EncodeAuthority(), 0o600); err != nil {
+		return err
+	}
 	t.secretFile, t.endpoint.CAFile = t.getPath("secret"), t.getPath("ca.pem")
 	if err := os.WriteFile(t.secretFile, []byte(rand.Text()+rand.Text()), 0o600); err != nil {
 		return err
@@ -106,8 +114,13 @@ func (t *testbed) installBinary(node *devcluster.Node, index int, binaryPath str
 	if _, err := os.Stat(node.BinaryPath); err == nil {
 		return nil
 	}
-	script := fmt.Sprintf("#!/bin/sh\nGOMAXPROCS=%d GORACE=halt_on_error=1 AUDIT_CLOCK_FILE='%s' CHURNLOG_REMOTE_CREDENTIALS_FILE='%s' exec '%s' \"$@\"\n",
-		processorCounts[index%len(processorCounts)], t.getClockPath(index), t.getPath("credentials"), binaryPath)
+	variables := fmt.Sprintf("GOMAXPROCS=%d GORACE=halt_on_error=1 AUDIT_CLOCK_FILE='%s' CHURNLOG_REMOTE_CREDENTIALS_FILE='%s' CHURNLOG_ZONE=%s",
+		processorCounts[index%len(processorCounts)], t.getClockPath(index), t.getPath("credentials"), t.config.getZone(index))
+	if t.issuer != nil {
+		variables += fmt.Sprintf(" CHURNLOG_CLIENT_CA_FILE='%s' CHURNLOG_OAUTH_KEY_SET=%s CHURNLOG_OAUTH_ISSUER=%s CHURNLOG_OAUTH_AUDIENCE=%s",
+			t.getPath("client-ca.pem"), t.issuer.URL, login.Name, login.Audience)
+	}
+	script := fmt.Sprintf("#!/bin/sh\n%s exec '%s' \"$@\"\n", variables, binaryPath)
 	// A file that this process had open for writing could still be open in a concurrent child, and then not be executed.
 	command := exec.Command("sh", "-c", `cat >"$0" && chmod +x "$0"`, node.BinaryPath)
 	command.Stdin = strings.NewReader(script)
@@ -162,6 +175,9 @@ func (t *testbed) close() {
 	}
 	t.network.Close()
 	t.store.Close()
+	if t.issuer != nil {
+		t.issuer.Close()
+	}
 	for _, mounted := range t.volumes {
 		_ = callWithTimeout(mounted.Unmount) // otherwise the deletion of the output directory reports it
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/oauth"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 )
 
@@ -32,6 +33,9 @@ type Result struct {
 type Endpoint struct {
 	Brokers                []string
 	CAFile, User, Password string
+	// Token or Certificate replaces User and Password. Only franz-go and Connection support them.
+	Token       string
+	Certificate *tls.Certificate
 }
 
 // Options describe a Session. It produces if it has no Topic, or if it has a TransactionalID.
@@ -47,6 +51,8 @@ type Options struct {
 	IsReadCommitted bool
 	// IsUnsequenced turns idempotence off, and spreads each Send over time. Only librdkafka supports it.
 	IsUnsequenced bool
+	// Zone, if set, is the consumer's client.rack.
+	Zone string
 }
 
 // Session is one producer, one consumer, or both. Its calls must not overlap.
@@ -84,12 +90,22 @@ func (e Endpoint) listOptions() ([]kgo.Opt, error) {
 		return options, nil
 	}
 	config, err := e.newTLSConfig()
-	return append(options, kgo.DialTLSConfig(config), kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism())), err
+	switch {
+	case e.Token != "":
+		options = append(options, kgo.SASL(oauth.Auth{Token: e.Token}.AsMechanism()))
+	case e.Certificate == nil:
+		options = append(options, kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism()))
+	}
+	return append(options, kgo.DialTLSConfig(config)), err
 }
 
 func (e Endpoint) newTLSConfig() (*tls.Config, error) {
 	certificates, err := os.ReadFile(e.CAFile)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificates)
-	return &tls.Config{RootCAs: roots}, err
+	config := &tls.Config{RootCAs: roots}
+	if e.Certificate != nil { // also if the node names another authority
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return e.Certificate, nil }
+	}
+	return config, err
 }

@@ -30,7 +30,14 @@ func (e Endpoint) Dial(address string, timeout time.Duration) (*Connection, erro
 	}
 	config.ServerName, _, _ = net.SplitHostPort(address) // the dial has parsed it
 	c := &Connection{tls.Client(socket, config), timeout}
-	if err := errors.Join(socket.SetDeadline(time.Now().Add(timeout)), c.logIn("PLAIN", "\x00"+e.User+"\x00"+e.Password)); err != nil {
+	switch err = socket.SetDeadline(time.Now().Add(timeout)); {
+	case err != nil || e.Certificate != nil:
+	case e.Token != "":
+		err = c.logIn("OAUTHBEARER", "n,,\x01auth=Bearer "+e.Token+"\x01\x01")
+	default:
+		err = c.logIn("PLAIN", "\x00"+e.User+"\x00"+e.Password)
+	}
+	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	return c, nil

@@ -52,7 +52,7 @@ func (f Franz) Open(ctx context.Context, options Options) (Session, error) {
 		settings = append(settings, kgo.TransactionalID(options.TransactionalID), kgo.TransactionTimeout(options.TransactionTimeout))
 	}
 	if options.Topic != "" {
-		settings = append(settings, kgo.ConsumeTopics(options.Topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()))
+		settings = append(settings, kgo.ConsumeTopics(options.Topic), kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.Rack(options.Zone))
 	}
 	if options.IsReadCommitted {
 		settings = append(settings, kgo.FetchIsolationLevel(kgo.ReadCommitted()))

@@ -35,3 +35,20 @@ func (c *checker) checkAccesses() {
 		}
 	}
 }
+
+// expiryTolerance is the difference from which the manual calls a clock wrong.
+const expiryTolerance = 2 * time.Second
+
+// checkLogins requires that a credential is accepted exactly while it is valid. Clients take a refusal as final.
+func (c *checker) checkLogins() {
+	for _, login := range c.Logins {
+		switch {
+		case login.IsAccepted && login.Defect != "":
+			c.violations.Add("invalid-credential", "%+v", login)
+		case login.IsAccepted && login.Start > login.Expiry+expiryTolerance:
+			c.violations.Add("expired-credential", "%+v", login)
+		case !login.IsAccepted && login.Defect == "" && login.End < login.Expiry-expiryTolerance:
+			c.violations.Add("refused-credential", "%+v", login)
+		}
+	}
+}

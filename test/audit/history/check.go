@@ -78,6 +78,7 @@ func Check(h *History) (violations Violations, omissionCounts map[string]int) {
 	c.checkTimeLookups()
 	c.checkPipeline()
 	c.checkAccesses()
+	c.checkLogins()
 	return c.violations, c.omissionCounts
 }
 

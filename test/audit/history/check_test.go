@@ -91,6 +91,13 @@ func requestAccess(subject string, seconds float64, isAllowed bool) change {
 	}
 }
 
+// logIn uses a credential that expires after 10 s.
+func logIn(seconds float64, defect string, isAccepted bool) change {
+	return func(h *History) {
+		h.Logins = append(h.Logins, Login{Interval: newInterval(seconds, seconds+0.1), Defect: defect, Expiry: 10 * time.Second, IsAccepted: isAccepted})
+	}
+}
+
 func forkAt(seconds time.Duration) change {
 	return func(h *History) { h.Reads[0].BackupTime = seconds * time.Second }
 }
@@ -170,6 +177,10 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		"each input once":                 {"", []change{processInputs(1, 2, 3, 4, 6)}},
 		"an input twice":                  {"pipeline-duplicate", []change{processInputs(1, 2, 3, 4, 6, 6)}},
 		"an input without output":         {"pipeline-loss", []change{processInputs(1, 2, 3, 6)}},
+		"valid logins":                    {"", []change{logIn(5, "", true), logIn(5, "other issuer", false), logIn(15, "", false)}},
+		"token of another issuer":         {"invalid-credential", []change{logIn(5, "other issuer", true)}},
+		"request after the expiry":        {"expired-credential", []change{logIn(15, "", true)}},
+		"refusal before the expiry":       {"refused-credential", []change{logIn(5, "", false)}},
 		"denied after a grant":            {"denied-despite-grant", []change{requestAccess("read", 3, false)}},
 		"denied during a revocation":      {"", []change{requestAccess("read", 5.5, false)}},
 		"allowed by a node that was away": {"", []change{requestAccess("read", 11, true)}},

@@ -144,6 +144,16 @@ type Access struct {
 	IsAllowed     bool
 }
 
+// Login is a refused login with a token or certificate, or a served request of its connection.
+type Login struct {
+	Interval
+	Credential, Node string
+	// Defect, if set, is why no node may accept the credential.
+	Defect     string `json:",omitempty"`
+	Expiry     time.Duration
+	IsAccepted bool
+}
+
 // History is the record of one run.
 type History struct {
 	Appends      []Append
@@ -155,6 +165,7 @@ type History struct {
 	Transactions []Transaction
 	Grants       []Grant
 	Accesses     []Access
+	Logins       []Login
 	// Connected has the periods in which every node ran and reached all others.
 	Connected []Interval
 	// PipelineInput, if set, is the topic all of whose records the pipeline has processed.

@@ -38,6 +38,7 @@ func parseFlags() (config audit.Config, err error) {
 	pflag.BoolVar(&config.HasACLs, "acls", false, "secure the cluster, and change and probe ACLs")
 	pflag.BoolVar(&config.HasVolumes, "volumes", false, "mount a loop device for each node, and add power losses and full disks; needs root")
 	pflag.BoolVar(&config.HasClockSteps, "clock-steps", false, "add wrong clocks; --binary must be from test/audit/build-instrumented")
+	pflag.BoolVar(&config.HasZones, "zones", false, "spread the nodes over three zones, and read within them")
 	pflag.Parse()
 	if config.ReplicaCount < 3 || config.NodeCount < config.ReplicaCount+2 || config.MaxFaultDuration < time.Second {
 		return config, fmt.Errorf("expected --replicas >= 3, --nodes >= --replicas + 2 and --max-fault-duration >= 1s, actual %d, %d and %v",

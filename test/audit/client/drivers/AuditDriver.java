@@ -102,6 +102,7 @@ public final class AuditDriver {
     }
     var settings = getConnectionSettings(fields);
     settings.put("auto.offset.reset", "earliest");
+    settings.put("client.rack", fields[12]);
     settings.put("enable.auto.commit", "false");
     settings.put("isolation.level", Boolean.parseBoolean(fields[10]) ? "read_committed" : "read_uncommitted");
     if (!group.isEmpty()) {

@@ -58,7 +58,8 @@ class Session:
 
     def open_clients(self, options: str) -> None:
         brokers, ca_file, user, password, compression, transactional_id, timeout_millis, topic, partition_count, group, is_read_committed, *rest = options.split(",")
-        self.is_unsequenced = rest[0] == "true"
+        is_unsequenced, zone = rest
+        self.is_unsequenced = is_unsequenced == "true"
         connection = {"bootstrap.servers": brokers.replace(";", ",")}
         if ca_file:
             connection |= {"security.protocol": "SASL_SSL", "ssl.ca.location": ca_file, "sasl.mechanism": "PLAIN", "sasl.username": user, "sasl.password": password}
@@ -76,6 +77,7 @@ class Session:
             "session.timeout.ms": 10000,
             "auto.offset.reset": "earliest",
             "enable.auto.commit": False,
+            "client.rack": zone,
             "check.crcs": True,
             "isolation.level": "read_committed" if is_read_committed == "true" else "read_uncommitted",
         })
