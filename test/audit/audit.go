@@ -51,7 +51,9 @@ type Config struct {
 	HasVolumes, HasClockSteps bool
 	// HasZones spreads the nodes over three zones, and makes most readers name one.
 	HasZones bool
-	Log      io.Writer
+	// HasConsumerProtocol makes groups use KIP-848. HasQuotas and HasPasswordChanges need HasACLs.
+	HasConsumerProtocol, HasQuotas, HasPasswordChanges bool
+	Log                                                io.Writer
 }
 
 // Report is the result of a run.
@@ -161,10 +163,20 @@ func (r *run) runWorkloads(ctx context.Context) error {
 			r.startTransactions(writers, pipeline)
 			r.startLateRequests(writers)
 		}
-		if r.HasACLs {
-			return errors.Join(r.startAccessChecks(ctx, writers), r.startLoginChecks(ctx, writers))
+		if r.HasConsumerProtocol {
+			r.startMembers(writers)
 		}
-		return nil
+		var err error
+		if r.HasACLs {
+			err = errors.Join(r.startAccessChecks(ctx, writers), r.startLoginChecks(ctx, writers))
+		}
+		if r.HasQuotas {
+			err = errors.Join(err, r.startQuotaChecks(ctx, writers))
+		}
+		if r.HasPasswordChanges {
+			err = errors.Join(err, r.startPasswordChanges(ctx, writers))
+		}
+		return err
 	}
 	if r.PreviousBinaryPath == "" {
 		if err := enableFeatures(); err != nil {
@@ -183,6 +195,11 @@ func (r *run) runWorkloads(ctx context.Context) error {
 	writers.stop()
 	if err := r.readFinalState(ctx, pipeline, tails); err != nil {
 		return err
+	}
+	if r.HasConsumerProtocol {
+		if err := r.checkSoleMember(ctx); err != nil {
+			return err
+		}
 	}
 	return r.checkRetentionDeletes(ctx)
 }

@@ -38,6 +38,7 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 	}
 	options.Compression, options.PartitionCount = chooseOne(compressions), int(getPartitionCount(options.Topic))
 	options.Zone = r.chooseZone()
+	options.UsesConsumerProtocol = r.HasConsumerProtocol && options.Group != "" && library != client.Library(client.Franz{IsOld: true})
 	ctx, cancel := newTimeoutContext()
 	defer cancel()
 	opened, err := library.Open(ctx, options)
@@ -82,7 +83,7 @@ func (r *run) startProducers(writers *workers) {
 	for index := range 2 * len(r.libraries) {
 		writers.start(func(stop context.Context) {
 			for sleepRandomly(stop, time.Second) {
-				if err := r.produceRecords(stop, r.libraries[index/2]); err != nil {
+				if err := r.produceRecords(stop, r.libraries[index/2], r.testbed.endpoint); err != nil {
 					r.addViolation("client-error", "%s: %v", r.libraries[index/2].GetName(), err)
 				}
 			}
@@ -91,8 +92,8 @@ func (r *run) startProducers(writers *workers) {
 }
 
 // produceRecords ends after about 300 sends, so that new producers keep arriving.
-func (r *run) produceRecords(stop context.Context, library client.Library) error {
-	producer, err := r.openSession(library, client.Options{})
+func (r *run) produceRecords(stop context.Context, library client.Library, endpoint client.Endpoint) error {
+	producer, err := r.openSession(library, client.Options{Endpoint: endpoint})
 	if err != nil {
 		return err
 	}

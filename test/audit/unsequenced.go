@@ -54,20 +54,28 @@ func (r *run) producePipelined(stop context.Context) {
 	}()
 	defer connection.Close()
 	for sent := range attempts {
-		event := sent.event
-		response, err := connection.Receive(sent.request)
-		if err != nil {
+		if r.receiveOutcome(connection, sent.request, &sent.event, nil) != nil {
 			connection.Close()
-		} else {
-			result := response.(*kmsg.ProduceResponse).Topics[0].Partitions[0]
-			event.Offset, err = result.BaseOffset, kerr.ErrorForCode(result.ErrorCode)
-			if err != nil && !kerr.IsRetriable(err) {
-				r.addViolation("fatal-error", "%s got %v for %v", name, err, partition)
-			}
 		}
-		event.End, event.Outcome = r.getTime(), getOutcome(err, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas)
-		r.addAppend("pipelined", event)
+		r.addAppend("pipelined", sent.event)
 	}
+}
+
+// receiveOutcome completes event with the response to request, unless sendErr is set. Its error means that the connection has failed.
+func (r *run) receiveOutcome(connection *client.Connection, request *kmsg.ProduceRequest, event *history.Append, sendErr error) (err error) {
+	var response kmsg.Response
+	if err = sendErr; err == nil {
+		response, err = connection.Receive(request)
+	}
+	if event.End, event.Outcome = r.getTime(), history.Unknown; err != nil {
+		return err
+	}
+	result := response.(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+	code := kerr.ErrorForCode(result.ErrorCode)
+	if event.Offset, event.Outcome = result.BaseOffset, getOutcome(code, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas); code != nil && !kerr.IsRetriable(code) {
+		r.addViolation("fatal-error", "%s got %v for %v", event.Producer, code, event.Partition)
+	}
+	return nil
 }
 
 // startDefaultProducer streams through librdkafka without idempotence, until the returned function is called. The

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/oauth"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
 // Record has no space or comma in any field. An empty Value is null.
@@ -36,6 +37,8 @@ type Endpoint struct {
 	// Token or Certificate replaces User and Password. Only franz-go and Connection support them.
 	Token       string
 	Certificate *tls.Certificate
+	// UsesSCRAM replaces PLAIN with SCRAM-SHA-512 in franz-go.
+	UsesSCRAM bool
 }
 
 // Options describe a Session. It produces if it has no Topic, or if it has a TransactionalID.
@@ -53,6 +56,8 @@ type Options struct {
 	IsUnsequenced bool
 	// Zone, if set, is the consumer's client.rack.
 	Zone string
+	// UsesConsumerProtocol selects KIP-848 for the Group.
+	UsesConsumerProtocol bool
 }
 
 // Session is one producer, one consumer, or both. Its calls must not overlap.
@@ -93,6 +98,8 @@ func (e Endpoint) listOptions() ([]kgo.Opt, error) {
 	switch {
 	case e.Token != "":
 		options = append(options, kgo.SASL(oauth.Auth{Token: e.Token}.AsMechanism()))
+	case e.UsesSCRAM:
+		options = append(options, kgo.SASL(scram.Auth{User: e.User, Pass: e.Password}.AsSha512Mechanism()))
 	case e.Certificate == nil:
 		options = append(options, kgo.SASL(plain.Auth{User: e.User, Pass: e.Password}.AsMechanism()))
 	}

@@ -60,6 +60,9 @@ func (f Franz) Open(ctx context.Context, options Options) (Session, error) {
 	if options.Group != "" {
 		settings = append(settings, kgo.ConsumerGroup(options.Group), kgo.DisableAutoCommit(), kgo.SessionTimeout(sessionTimeout))
 	}
+	if options.UsesConsumerProtocol {
+		settings = append(settings, kgo.ServerSideBalancer())
+	}
 	session := &franzSession{}
 	if options.Group != "" && options.TransactionalID != "" {
 		if session.pipeline, err = kgo.NewGroupTransactSession(settings...); err != nil {

@@ -79,6 +79,8 @@ func Check(h *History) (violations Violations, omissionCounts map[string]int) {
 	c.checkPipeline()
 	c.checkAccesses()
 	c.checkLogins()
+	c.checkTransfers()
+	c.checkOwnerships()
 	return c.violations, c.omissionCounts
 }
 

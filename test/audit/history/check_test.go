@@ -98,6 +98,19 @@ func logIn(seconds float64, defect string, isAccepted bool) change {
 	}
 }
 
+// transferBytes sends batches of up to 50 bytes for 9 s, under a quota of 100 bytes/s.
+func transferBytes(byteCount int64) change {
+	return func(h *History) {
+		h.Transfers = []Transfer{{Interval: newInterval(1, 10), Bytes: byteCount, LargestBytes: 50, BytesPerSecond: 100}}
+	}
+}
+
+func ownPartition(startSeconds, endSeconds float64) change {
+	return func(h *History) {
+		h.Ownerships = append(h.Ownerships, Ownership{Interval: newInterval(startSeconds, endSeconds), Partition: events})
+	}
+}
+
 func forkAt(seconds time.Duration) change {
 	return func(h *History) { h.Reads[0].BackupTime = seconds * time.Second }
 }
@@ -177,6 +190,10 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		"each input once":                 {"", []change{processInputs(1, 2, 3, 4, 6)}},
 		"an input twice":                  {"pipeline-duplicate", []change{processInputs(1, 2, 3, 4, 6, 6)}},
 		"an input without output":         {"pipeline-loss", []change{processInputs(1, 2, 3, 6)}},
+		"within the quota":                {"", []change{transferBytes(2050)}},
+		"beyond the quota":                {"exceeded-quota", []change{transferBytes(2051)}},
+		"consecutive owners":              {"", []change{ownPartition(3, 4), ownPartition(1, 3)}},
+		"concurrent owners":               {"two-owners", []change{ownPartition(3, 4), ownPartition(1, 5)}},
 		"valid logins":                    {"", []change{logIn(5, "", true), logIn(5, "other issuer", false), logIn(15, "", false)}},
 		"token of another issuer":         {"invalid-credential", []change{logIn(5, "other issuer", true)}},
 		"request after the expiry":        {"expired-credential", []change{logIn(15, "", true)}},

@@ -154,6 +154,20 @@ type Login struct {
 	IsAccepted bool
 }
 
+// Transfer is what one connection has appended under a quota.
+type Transfer struct {
+	Interval
+	Node                                string
+	Bytes, LargestBytes, BytesPerSecond int64
+}
+
+// Ownership lasts from the response that assigns a partition until the member stops using it, or its session may have ended.
+type Ownership struct {
+	Interval
+	Partition Partition
+	Member    string
+}
+
 // History is the record of one run.
 type History struct {
 	Appends      []Append
@@ -166,6 +180,8 @@ type History struct {
 	Grants       []Grant
 	Accesses     []Access
 	Logins       []Login
+	Transfers    []Transfer
+	Ownerships   []Ownership
 	// Connected has the periods in which every node ran and reached all others.
 	Connected []Interval
 	// PipelineInput, if set, is the topic all of whose records the pipeline has processed.

@@ -39,13 +39,19 @@ func parseFlags() (config audit.Config, err error) {
 	pflag.BoolVar(&config.HasVolumes, "volumes", false, "mount a loop device for each node, and add power losses and full disks; needs root")
 	pflag.BoolVar(&config.HasClockSteps, "clock-steps", false, "add wrong clocks; --binary must be from test/audit/build-instrumented")
 	pflag.BoolVar(&config.HasZones, "zones", false, "spread the nodes over three zones, and read within them")
+	pflag.BoolVar(&config.HasConsumerProtocol, "consumer-protocol", false, "use KIP-848 in groups, and check the owners of partitions")
+	pflag.BoolVar(&config.HasQuotas, "quotas", false, "add throttled clients, and change quotas; needs --acls")
+	pflag.BoolVar(&config.HasPasswordChanges, "passwords", false, "change a password through Kafka's API; needs --acls")
 	pflag.Parse()
 	if config.ReplicaCount < 3 || config.NodeCount < config.ReplicaCount+2 || config.MaxFaultDuration < time.Second {
 		return config, fmt.Errorf("expected --replicas >= 3, --nodes >= --replicas + 2 and --max-fault-duration >= 1s, actual %d, %d and %v",
 			config.ReplicaCount, config.NodeCount, config.MaxFaultDuration)
 	}
-	if config.HasClockSteps && config.PreviousBinaryPath != "" {
-		return config, errors.New("--clock-steps cannot be combined with --previous-binary")
+	if (config.HasClockSteps || config.HasConsumerProtocol) && config.PreviousBinaryPath != "" {
+		return config, errors.New("--clock-steps and --consumer-protocol cannot be combined with --previous-binary")
+	}
+	if (config.HasQuotas || config.HasPasswordChanges) && !config.HasACLs {
+		return config, errors.New("--quotas and --passwords need --acls")
 	}
 	for _, name := range config.FaultNames {
 		if !slices.Contains(audit.ListFaultNames(), name) {

@@ -107,7 +107,7 @@ public final class AuditDriver {
     settings.put("isolation.level", Boolean.parseBoolean(fields[10]) ? "read_committed" : "read_uncommitted");
     if (!group.isEmpty()) {
       settings.put("group.id", group);
-      settings.put("session.timeout.ms", "10000");
+      settings.putAll(Boolean.parseBoolean(fields[13]) ? Map.of("group.protocol", "consumer") : Map.of("session.timeout.ms", "10000"));
     }
     consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     if (group.isEmpty()) {

@@ -58,7 +58,7 @@ class Session:
 
     def open_clients(self, options: str) -> None:
         brokers, ca_file, user, password, compression, transactional_id, timeout_millis, topic, partition_count, group, is_read_committed, *rest = options.split(",")
-        is_unsequenced, zone = rest
+        is_unsequenced, zone, uses_consumer_protocol = rest
         self.is_unsequenced = is_unsequenced == "true"
         connection = {"bootstrap.servers": brokers.replace(";", ",")}
         if ca_file:
@@ -72,9 +72,9 @@ class Session:
             call_with_retries(partial(self.producer.init_transactions, TIMEOUT_SECONDS))
         if not topic:
             return
-        self.consumer = Consumer(connection | {
+        protocol = {"group.protocol": "consumer"} if uses_consumer_protocol == "true" else {"session.timeout.ms": 10000}
+        self.consumer = Consumer(connection | protocol | {
             "group.id": group or "unused",
-            "session.timeout.ms": 10000,
             "auto.offset.reset": "earliest",
             "enable.auto.commit": False,
             "client.rack": zone,
