@@ -49,6 +49,8 @@ type Config struct {
 	HasTransactions, HasACLs bool
 	// HasVolumes adds power losses and full disks, and needs root. HasClockSteps needs the output of build-instrumented.
 	HasVolumes, HasClockSteps bool
+	// HasOnlyPlannedChanges applies to every round what otherwise holds for each fifth.
+	HasOnlyPlannedChanges bool
 	// HasZones spreads the nodes over three zones, and makes most readers name one.
 	HasZones bool
 	// HasConsumerProtocol makes groups use KIP-848. HasQuotas and HasPasswordChanges need HasACLs.

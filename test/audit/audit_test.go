@@ -27,7 +27,7 @@ func TestShortAuditFindsNoViolation(t *testing.T) {
 	}
 	for _, name := range []string{
 		"franz-go append succeeded", "franz-go records", "probe records", "probe end offsets", "commit succeeded", "store: segment GET",
-		"omitted: aborted", "access allowed", "access denied",
+		"omitted: aborted", "access allowed", "access denied", "pipelined append succeeded", "token accepted", "certificate refused",
 	} {
 		require.Positive(t, report.Counts[name], name)
 	}

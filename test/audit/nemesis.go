@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/testing/faulttest/proxy"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 	"github.com/churnlog/churnlog/test/audit/history"
 )
@@ -18,8 +19,11 @@ import (
 // verifyInterval is the number of rounds after which replicas are compared.
 const verifyInterval = 3
 
-// One in plannedInterval rounds has only planned changes.
-const plannedInterval = 5
+// One in plannedInterval rounds has only planned changes, on routes of up to maxLatency.
+const (
+	plannedInterval = 5
+	maxLatency      = 50 * time.Millisecond
+)
 
 // nemesis injects the faults of a run.
 type nemesis struct {
@@ -58,7 +62,7 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 			wakeup.Sleep(ctx, history.RevocationTimeout)
 		}
 		addEvent(n.recorder, "rounds", &n.history.Connected, n.endInterval(start))
-		err := n.injectFaults(ctx, round%plannedInterval == 0)
+		err := n.injectFaults(ctx, n.HasOnlyPlannedChanges || round%plannedInterval == 0)
 		if err == nil && len(upgradeSteps) > 0 {
 			err, upgradeSteps = upgradeSteps[0](ctx), upgradeSteps[1:]
 		}
@@ -93,6 +97,8 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 // injectFaults runs one fault of each class concurrently. At most one of them makes a replica lose its state or its proof of it.
 func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	if isPlanned {
+		n.setLatencies(maxLatency)
+		defer n.setLatencies(0)
 		defer n.startDefaultProducer(ctx)()
 	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
@@ -126,6 +132,16 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	}
 	injections.Wait()
 	return errors.Join(errs...)
+}
+
+// setLatencies delays what each node receives, so that more requests are in transit when a leader changes.
+func (n *nemesis) setLatencies(maxDelay time.Duration) {
+	for destination := range n.NodeCount {
+		for source := clientEndpoint; source < n.NodeCount; source++ {
+			delay := time.Duration(n.random.Float64() * n.random.Float64() * float64(maxDelay))
+			n.testbed.network.SetCondition([]proxy.Route{{Source: source, Destination: destination}}, proxy.Condition{Delay: delay})
+		}
+	}
 }
 
 // listUpgradeSteps returns what follows the faults of the first rounds.

@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/testing/poll"
 	"github.com/churnlog/churnlog/test/audit/history"
 )
+
+func (t topic) getFinalPolicy() history.Policy {
+	policy := t.policies[len(t.policies)-1]
+	policy.RetentionTime = min(policy.RetentionTime, 2*time.Second)
+	return policy
+}
 
 // checkRetentionDeletes requires that each limit eventually deletes what it must, also beside wrong clocks. No client may write any more.
 func (r *run) checkRetentionDeletes(ctx context.Context) (err error) {
@@ -20,7 +27,7 @@ func (r *run) checkRetentionDeletes(ctx context.Context) (err error) {
 	for _, changed := range topics {
 		if changed.isTrimmed {
 			err = errors.Join(err, poll.WaitUntil(ctx, func() error {
-				return p.setPolicy(changed.name, changed.policies[len(changed.policies)-1], attemptTimeout)
+				return p.setPolicy(changed.name, changed.getFinalPolicy(), attemptTimeout)
 			}))
 		}
 	}
@@ -30,7 +37,7 @@ func (r *run) checkRetentionDeletes(ctx context.Context) (err error) {
 		}
 		for index := range getPartitionCount(changed.name) {
 			partition := history.Partition{Topic: changed.name, Index: index}
-			minOffset := r.getMinStartOffset(partition, changed.policies[len(changed.policies)-1])
+			minOffset := r.getMinStartOffset(partition, changed.getFinalPolicy())
 			if err := poll.WaitUntil(ctx, func() error { return p.checkStartOffset(partition, minOffset) }); err != nil {
 				r.addViolation("late-deletion", "%v", err)
 				return nil

@@ -42,6 +42,7 @@ func parseFlags() (config audit.Config, err error) {
 	pflag.BoolVar(&config.HasConsumerProtocol, "consumer-protocol", false, "use KIP-848 in groups, and check the owners of partitions")
 	pflag.BoolVar(&config.HasQuotas, "quotas", false, "add throttled clients, and change quotas; needs --acls")
 	pflag.BoolVar(&config.HasPasswordChanges, "passwords", false, "change a password through Kafka's API; needs --acls")
+	pflag.BoolVar(&config.HasOnlyPlannedChanges, "planned", false, "inject only planned changes, beside a producer without idempotence")
 	pflag.Parse()
 	if config.ReplicaCount < 3 || config.NodeCount < config.ReplicaCount+2 || config.MaxFaultDuration < time.Second {
 		return config, fmt.Errorf("expected --replicas >= 3, --nodes >= --replicas + 2 and --max-fault-duration >= 1s, actual %d, %d and %v",
