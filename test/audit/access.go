@@ -77,12 +77,13 @@ func (r *run) startAccessChecks(ctx context.Context, writers *workers) (err erro
 		}
 		r.startProber(writers, r.testbed.endpoint, false, 12*time.Second, func(p *prober) { _ = p.setPermission(changed, rand.IntN(2) == 0, chooseTimeout()) })
 	}
-	for name, endpoint := range endpoints {
+	for name := range endpoints {
 		own := slices.DeleteFunc(slices.Clone(permissions), func(p permission) bool {
 			return p.user != name || p.subject == "other transaction" && !r.HasTransactions
 		})
 		for index := range r.NodeCount {
-			if endpoint = endpoints[name]; index%3 != 0 { // the rules must not depend on the kind of login
+			endpoint := endpoints[name]
+			if index%3 != 0 { // the rules must not depend on the kind of login
 				if endpoint, err = r.testbed.newIssuedEndpoint(r.testbed.issuer, index%3 == 1, name, login.Audience, time.Now().Add(24*time.Hour)); err != nil {
 					return err
 				}

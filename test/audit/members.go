@@ -50,7 +50,8 @@ func (r *run) startMembers(writers *workers) {
 		writers.start(func(stop context.Context) {
 			for sleepRandomly(stop, 2*time.Second) {
 				m := r.newMember()
-				for rand.IntN(70) != 0 && sleepRandomly(stop, 300*time.Millisecond) && m.continueSession() {
+				for isMember := true; isMember && rand.IntN(70) != 0 && sleepRandomly(stop, 300*time.Millisecond); {
+					isMember = m.continueSession()
 				}
 				m.leaveGroup()
 			}

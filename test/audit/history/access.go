@@ -8,7 +8,7 @@ import (
 // RevocationTimeout is the documented 250 ms after a node has learned of a revocation, plus the time for that on a busy machine.
 const RevocationTimeout = 2 * time.Second
 
-// checkAccesses requires that a grant holds at once on a connected node, and any change on a node that had the time to learn of it.
+// checkAccesses requires that a grant holds at once, and a revocation on a node that had the time to learn of it.
 func (c *checker) checkAccesses() {
 	for _, access := range c.Accesses {
 		var last Grant // the last one that had succeeded before access
@@ -25,10 +25,9 @@ func (c *checker) checkAccesses() {
 		isPropagated := last.Outcome == "" || slices.ContainsFunc(c.Connected, func(period Interval) bool {
 			return min(period.End, access.Start)-max(period.Start, last.End) > RevocationTimeout
 		})
-		isConnected := slices.ContainsFunc(c.Connected, func(period Interval) bool { return period.Start < access.Start && access.End < period.End })
 		switch {
 		case mayBeChanged || access.IsAllowed == last.IsAllowed:
-		case last.IsAllowed && (isConnected || isPropagated):
+		case last.IsAllowed:
 			c.violations.Add("denied-despite-grant", "%+v after %+v", access, last)
 		case access.IsAllowed && isPropagated:
 			c.violations.Add("allowed-without-grant", "%+v after %+v", access, last)

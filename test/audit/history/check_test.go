@@ -199,6 +199,7 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		"request after the expiry":        {"expired-credential", []change{logIn(15, "", true)}},
 		"refusal before the expiry":       {"refused-credential", []change{logIn(5, "", false)}},
 		"denied after a grant":            {"denied-despite-grant", []change{requestAccess("read", 3, false)}},
+		"denied by a node that is away":   {"denied-despite-grant", []change{func(h *History) { h.Connected = nil }, requestAccess("read", 3, false)}},
 		"denied during a revocation":      {"", []change{requestAccess("read", 5.5, false)}},
 		"allowed by a node that was away": {"", []change{requestAccess("read", 11, true)}},
 		"allowed after a revocation":      {"allowed-without-grant", []change{requestAccess("read", 13, true)}},
