@@ -75,4 +75,5 @@ var (
 	UsageHistory        = Feature{"the history of the busiest topics", V4}
 	LateRetries         = Feature{"the long wait for the retry of a conflicting batch", V4}
 	ForkEpochs          = Feature{"the skipped terms of a fork", V4}
+	ConsumerProtocol    = Feature{"the consumer protocol (KIP-848)", V4}
 )
