@@ -114,6 +114,23 @@ cache misses. Their allocations took 1% of the node's time. Three changes addres
 Together they gained nothing measurable: 0.99-1.05 cores before, and 0.99-1.02 after. The first should matter with more readers, which was not measured.
 At 400,000/s the loop of the node with the hottest partition was 64% busy. Iterations took 0.26 cores of it, half of them to apply entries.
 
+## A bound on all reserves
+
+On 12 machines with 20,000 partitions, an overloaded node dropped 8,900 messages a second at its links, its followers fell back to copies, and appends waited 10 s
+for replication. Each partition may have 64 KiB in flight outside the pool, so 2,400 leaders could put 150 MiB into link queues of 32 MiB. Raft repeats what is lost, which adds load.
+
+Three simulated nodes with links of 40 MiB/s, and 80 MiB/s offered to the 700 partitions of one for 6 s:
+
+| Reserves in flight | Committed, MiB/s | Dropped messages | Sent, MiB | Copies afterward |
+| --- | --- | --- | --- | --- |
+| Unbounded | 37, then 30 | 15,830 | 537 | 125 |
+| **Twice the pool** | 39 | 0 | 506 | 0 |
+| Unbounded; one follower at 20 MiB/s | 38, then 26 to 31 | 16,530 | 420 | 23 to the fast follower |
+| **Twice the pool**; the same | 39 | 11,201 | 399 | 0 to the fast follower |
+
+The excess now waits in the admission queue. A partition with nothing in flight still adds up to 4 KiB, so that idle partitions do not wait for busy ones.
+Entries for a follower that is slower than the quorum are still dropped and repeated. Pausing them at the link was not tried.
+
 ## Details: Admission
 
 Packets, syncs and wake-ups cost more than bytes, so a node admits proposals to its logs in batches. A batch shares one WAL commit
@@ -131,7 +148,7 @@ Groups take turns in one queue. A proposal needs a token per byte, and returns t
 | Tokens | Withdrawn while |
 | --- | --- |
 | A [pool](../docs/architecture.md#limits-that-follow-the-machine) that all groups share, refilled every second | 32 MiB times the buffer scale wait for the disk, or the WAL is near its budget |
-| 64 KiB per partition; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
+| 64 KiB per partition, and twice the pool for all together; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
 
 A leader whose producers outrun a required move also limits their rate in this queue. The time before admission is *queue time*, and
 that from there to the commit *service time*. The pacing of copies reads only service time, and node health neither.

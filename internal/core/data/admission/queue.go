@@ -50,7 +50,7 @@ type Grant struct {
 	sizeBytes   int
 	batchNumber uint64
 	isDistant   bool // of flow, at the admission
-	// isShared means that the tokens are from the shared pool in epoch, and not from the flow's reserve.
+	// isShared means that the tokens are from the shared pool, and not from the flow's reserve. epoch is that of the pool.
 	isShared bool
 	epoch    uint64
 }

@@ -16,6 +16,10 @@ const (
 	poolSampleInterval = 200 * time.Millisecond
 	// DefaultReservedBytes is enough that small appends do not wait behind large ones.
 	DefaultReservedBytes = 64 << 10
+	// The reserves of all partitions together have up to reservesPerPool times the size of the pool in flight. Thousands of them would
+	// otherwise overflow the links, whose lost entries are then sent again. A flow with nothing in flight may always add maxExemptBytes.
+	reservesPerPool = 2
+	maxExemptBytes  = 4 << 10
 	// maxRateCredit is how much unused time a flow with a rate limit can make up for. It
 	// exceeds MaxBatchInterval, so that waiting for a batch does not lower the rate.
 	maxRateCredit = 2 * MaxBatchInterval
@@ -38,8 +42,8 @@ type Flow struct {
 	source    Source
 	isWaiting bool
 	isDistant bool
-	// reservedBytes counts the unused tokens that only this flow can take.
-	reservedBytes int
+	// reservedBytes counts the unused tokens that only this flow can take, of reserveSizeBytes.
+	reservedBytes, reserveSizeBytes int
 	// With a rate limit, the admitted proposals have used up the time until pacedUntil.
 	bytesPerSecond int64
 	pacedUntil     time.Time
@@ -47,11 +51,16 @@ type Flow struct {
 
 // NewFlow returns a Flow that can have reservedBytes in flight without the shared pool.
 func NewFlow(source Source, reservedBytes int) *Flow {
-	return &Flow{source: source, reservedBytes: reservedBytes}
+	return &Flow{source: source, reservedBytes: reservedBytes, reserveSizeBytes: reservedBytes}
 }
 
 // IsWaiting reports whether the flow is in the Queue.
 func (f *Flow) IsWaiting() bool { return f.isWaiting }
+
+// isExempt also holds for the flows of the controller and the consumer groups, which have larger reserves.
+func (f *Flow) isExempt(sizeBytes int) bool {
+	return f.reserveSizeBytes > DefaultReservedBytes || sizeBytes <= maxExemptBytes && f.reservedBytes == f.reserveSizeBytes
+}
 
 // SetDistant says whether the round trip to the flow's quorum is too long for the next batch to wait.
 func (f *Flow) SetDistant(isDistant bool) { f.isDistant = isDistant }
@@ -66,6 +75,8 @@ type sharedPool struct {
 	// takenBytes counts the unreturned tokens that were taken in this epoch. One
 	// proposal can raise it above the size, so that none is too large to be admitted.
 	takenBytes int
+	// reserveBytes counts in the same way those that flows have taken from their reserves.
+	reserveBytes int
 	epoch      uint64
 }
 
@@ -99,17 +110,20 @@ func (q *Queue) RefillPool() { q.pool = sharedPool{epoch: q.pool.epoch + 1} }
 
 func (q *Queue) takeTokens(grant *Grant, pressure Pressure) bool {
 	flow, now := grant.flow, grant.admittedAt
+	poolBytes := max(q.poolSize.sizeBytes, minSharedBytes)
 	switch {
 	case flow.bytesPerSecond > 0 && now.Before(flow.pacedUntil):
 		return false
-	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes:
+	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes && (q.pool.reserveBytes < reservesPerPool*poolBytes || flow.isExempt(grant.sizeBytes)):
 		flow.reservedBytes -= grant.sizeBytes
-	case pressure < PressureHigh && q.pool.takenBytes < max(q.poolSize.sizeBytes, minSharedBytes):
+		q.pool.reserveBytes += grant.sizeBytes
+	case pressure < PressureHigh && q.pool.takenBytes < poolBytes:
 		q.pool.takenBytes += grant.sizeBytes
-		grant.isShared, grant.epoch = true, q.pool.epoch
+		grant.isShared = true
 	default:
 		return false
 	}
+	grant.epoch = q.pool.epoch
 	if flow.bytesPerSecond > 0 {
 		cost := time.Duration(grant.sizeBytes) * time.Second / time.Duration(flow.bytesPerSecond)
 		flow.pacedUntil = now.Add(cost - min(now.Sub(flow.pacedUntil), maxRateCredit))
@@ -120,7 +134,9 @@ func (q *Queue) takeTokens(grant *Grant, pressure Pressure) bool {
 func (q *Queue) returnTokens(grant *Grant) {
 	switch {
 	case !grant.isShared:
-		grant.flow.reservedBytes += grant.sizeBytes
+		if grant.flow.reservedBytes += grant.sizeBytes; grant.epoch == q.pool.epoch {
+			q.pool.reserveBytes -= grant.sizeBytes
+		}
 	case grant.epoch == q.pool.epoch:
 		q.pool.takenBytes -= grant.sizeBytes
 	}
