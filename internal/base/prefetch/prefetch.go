@@ -14,6 +14,16 @@ func Object[Value any](object *Value) {
 	}
 }
 
+// Range prefetches the bytes of *object from start to end.
+func Range[Value any](object *Value, start, end uintptr) {
+	if object != nil {
+		prefetchRange(unsafe.Add(unsafe.Pointer(object), start), end-start)
+	}
+}
+
+// Start prefetches the first element.
+func Start[Element any](elements []Element) { Elements(elements[:min(len(elements), 1)]) }
+
 // Interface prefetches the first cache line of the object to which the dynamic value of reference points.
 func Interface(reference any) {
 	prefetchRange((*[2]unsafe.Pointer)(unsafe.Pointer(&reference))[1], 1)

@@ -28,6 +28,8 @@ type entryLog struct {
 	// configurations is ordered by index and never empty. Its first element is committed.
 	configurations []indexedConfiguration
 	recoveries     recoveryTable
+	// Compactions from a base at or after lastTableIndex leave those two as they are.
+	lastTableIndex Index
 }
 
 // indexedConfiguration is a configuration that is in effect from index on.
@@ -42,6 +44,7 @@ func newEntryLog(checkpoint Checkpoint) entryLog {
 		lastTerm:       checkpoint.Position.Term,
 		configurations: []indexedConfiguration{{checkpoint.Configuration, checkpoint.Position.Index}},
 		recoveries:     slices.Clone(checkpoint.Recoveries),
+		lastTableIndex: checkpoint.Position.Index + 1,
 	}
 }
 
@@ -146,6 +149,7 @@ func (l *entryLog) indexEntry(entry *Entry) error {
 	case EntryConfiguration:
 		configuration, err := decodeConfiguration(entry.Data)
 		l.configurations = append(l.configurations, indexedConfiguration{configuration, entry.Index})
+		l.lastTableIndex = max(l.lastTableIndex, entry.Index)
 		return err
 	case EntryRecovery:
 		recoveries, err := codec.Unmarshal[[]Recovery](entry.Data)
@@ -153,6 +157,7 @@ func (l *entryLog) indexEntry(entry *Entry) error {
 			recovery.Position = entry.getPosition()
 			l.recoveries = append(l.recoveries, recovery)
 		}
+		l.lastTableIndex = max(l.lastTableIndex, entry.Index)
 		return err
 	case EntryCommand, EntryNoOp:
 	}
@@ -178,9 +183,12 @@ func (l *entryLog) truncateAfter(index Index) {
 
 // compactThrough drops the entries up to index, which must be committed.
 func (l *entryLog) compactThrough(index Index) {
-	droppedCount := int(index - l.base.Index)
+	droppedCount, changesTables := int(index-l.base.Index), l.base.Index < l.lastTableIndex
 	l.base, l.baseOffset = l.getPosition(index), l.getOffsetAfter(index)
 	l.entries, l.startOffsets = dropPrefix(l.entries, droppedCount), dropPrefix(l.startOffsets, droppedCount)
+	if !changesTables {
+		return
+	}
 	if offset := l.findConfiguration(index); offset > 0 {
 		// One always remains, and would keep the array of the last burst of changes.
 		l.configurations = slices.Clone(l.configurations[offset:])

@@ -14,7 +14,9 @@ func (m *Machine) PrefetchState(depth int) {
 		prefetch.Object(m)
 		return
 	}
-	m.log.Prefetch(depth - 1)
+	if m.log.Prefetch(depth - 1); depth == 1 {
+		prefetch.Object(m.Reader)
+	}
 	switch slots := m.producers.slots; {
 	case slots == nil:
 	case depth == 1:

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
@@ -38,9 +40,9 @@ type lane struct {
 	applied  appliedEffects
 	// timedReplicas need a change of the timerHeap.
 	timedReplicas []*replica
-	totals        totals
-	logBytes      int64
-	counts        messageCounts
+	// These are changes of the Host's totals.
+	storedBytes, logBytes int64
+	counts                messageCounts
 
 	output raft.Output // scratch space
 	_      [64]byte    // keeps the next lane off the last cache line
@@ -143,12 +145,23 @@ func (l *lane) processReplica(r *replica, now time.Time) (isFinished bool) {
 	if r.needsLoop(now) {
 		return false
 	}
-	r.observeRetention(now)
-	l.logBytes += r.compactLog()
-	r.setTotals(r.computeTotals(), &l.totals)
-	r.idlePassCount = 0
-	if r.timer.setDeadline(r.getDeadline()) {
+	deadline := r.group.GetDeadline()
+	switch {
+	case !r.observed.isServing:
+		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
+	case r.proposals.countPending() > 0:
+		deadline = sched.GetEarlier(deadline, r.requestDeadline)
+	default:
+		r.requestDeadline = time.Time{}
+	}
+	if r.timer.setDeadline(deadline) {
 		l.timedReplicas = append(l.timedReplicas, r)
+	}
+	l.logBytes += r.compactLog()
+	l.storedBytes, r.totals.storedBytes = l.storedBytes+r.sizeBytes-r.totals.storedBytes, r.sizeBytes
+	r.idlePassCount, r.awaitsFollowers = 0, raft.AwaitsFollowers(r.group)
+	if r.host.config.OnOutput != nil {
+		r.checkLaneInvariants()
 	}
 	return true
 }
@@ -164,26 +177,31 @@ func (l *lane) merge(h *Host, now time.Time) {
 	for _, r := range l.timedReplicas {
 		h.timers.schedule(r, r.timer.dueAt)
 	}
-	h.totals.add(l.totals, 1)
+	h.totals.storedBytes += l.storedBytes
 	h.tail.logBytes += l.logBytes
 	l.counts.moveTo(&h.stats)
 	h.inbox.pendingIndexes, h.readyReplicas = append(h.inbox.pendingIndexes, l.leftIndexes...), append(h.readyReplicas, l.leftReplicas...)
 	l.spans, l.timedReplicas, l.leftReplicas, l.leftIndexes = emptySlice(l.spans), emptySlice(l.timedReplicas), emptySlice(l.leftReplicas), l.leftIndexes[:0]
-	l.totals, l.logBytes, l.output = totals{}, 0, raft.Output{Messages: emptySlice(l.output.Messages)}
+	l.storedBytes, l.logBytes, l.output = 0, 0, raft.Output{Messages: emptySlice(l.output.Messages)}
 }
 
 // mayUseLane follows process, and reports whether routine inputs need none of the steps that lane.processReplica omits.
 func (r *replica) mayUseLane() bool {
 	return r.assignment.Kind == statemachine.KindPartition && !r.isClosed && !r.isSealed && raft.IsSteady(r.group) && r.storage.CanBatch() &&
-		r.catchUp.transfer == nil && !r.hasMoveTarget() && r.reads.waiters.Len() == 0 && r.holdDeadline.IsZero() &&
+		r.catchUp.transfer == nil && !r.catchUp.isStopping && !r.retention.HasUnappliedDeletion() && !r.hasMoveTarget() && r.reads.waiters.Len() == 0 && r.holdDeadline.IsZero() &&
 		r.leadership.wasLeader == r.isLeader() && (r.isLeader() || !r.hasRequests())
 }
 
 // needsLoop follows the output of a steady replica, and reports whether that or the time has given one of those steps work.
 func (r *replica) needsLoop(now time.Time) bool {
-	if current := r.computeObservation(); !current.equal(&r.observed) {
-		return true
+	return r.isSealed || r.observed.isServing && (r.group.CountHealthyVoters() != r.observed.healthyVoterCount || r.isTransferDue(now) ||
+		r.proposals.countPending() > 0 && !now.Before(r.requestDeadline) || r.proposals.held.Len() > 0 && !r.proposals.flow.IsWaiting())
+}
+
+// checkLaneInvariants lets a simulation verify what a lane assumes instead of computing it.
+func (r *replica) checkLaneInvariants() {
+	if current := r.computeObservation(); !current.equal(&r.observed) || r.group.GetReadQuorumDigest() != r.watches.quorumDigest ||
+		r.computeTotals() != r.totals || !r.getDeadline().Equal(r.timer.dueAt) || !r.mayUseLane() {
+		panic(fmt.Sprintf("group %d: routine inputs have changed a steady replica from %+v to %+v", r.groupID, r.observed, current))
 	}
-	return r.observed.isServing && (r.group.GetReadQuorumDigest() != r.watches.quorumDigest || r.isTransferDue(now) ||
-		r.hasRequests() && !now.Before(r.requestDeadline) || r.proposals.held.Len() > 0 && !r.proposals.flow.IsWaiting())
 }

@@ -55,7 +55,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		groupID:    assignment.GroupID,
 		assignment: Assignment{GroupID: assignment.GroupID, ReplicaID: assignment.ReplicaID, Kind: assignment.Kind},
 	}
-	r.proposals.flow = admission.NewFlow(r, getReservedBytes(assignment.Kind))
+	r.proposals.flow = *admission.NewFlow(r, getReservedBytes(assignment.Kind))
 	h.replicas[assignment.GroupID] = r
 	replicaStorage, stored := h.config.Store.OpenReplica(assignment.ReplicaID, r)
 	r.storage = replicaStorage
@@ -171,7 +171,7 @@ func (r *replica) close() {
 	r.cancelCatchUp()
 	r.setObservation(observation{})
 	r.host.tail.logBytes += r.log.setSize(0)
-	r.setTotals(totals{}, &r.host.totals)
+	r.setTotals(totals{})
 	r.machine.Close()
 }
 

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"unsafe"
+
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/prefetch"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -19,30 +21,54 @@ const (
 	maxWarmReplicaCount = 64
 )
 
+// The sizes of the prefixes of a replica that its fields describe.
+const (
+	admissionBytes    = unsafe.Offsetof(replica{}.observed) + unsafe.Offsetof(observation{}.configuration)
+	laneFollowerBytes = unsafe.Offsetof(replica{}.leadership)
+	laneLeaderBytes   = unsafe.Offsetof(replica{}.assignment) + unsafe.Offsetof(Assignment{}.Origin)
+)
+
 // prefetchGroups loads what an input of each replica uses. Elements may be nil.
 func prefetchGroups(replicas []*replica) {
 	for _, r := range replicas {
-		prefetch.Object(r)
+		prefetch.Range(r, 0, laneFollowerBytes)
 	}
 	for depth := range raft.MaxPrefetchDepth + 1 {
 		for _, r := range replicas {
-			if r != nil {
-				raft.Prefetch(r.group, depth)
+			if r == nil {
+				continue
+			}
+			switch raft.Prefetch(r.group, depth); {
+			case depth > 0:
+			case !r.isSteady:
+				prefetch.Range(r, laneFollowerBytes, unsafe.Sizeof(*r))
+			case r.observed.isServing:
+				prefetch.Range(r, laneFollowerBytes, laneLeaderBytes)
 			}
 		}
 	}
 }
 
-// prefetchNamedGroups runs before each step over requests. At every maxPrefetchedReplicaCount, it calls prefetchGroups for the next ones.
-func prefetchNamedGroups[Request any](replicas map[identity.GroupID]*replica, requests []Request, index int, getGroupID func(*Request) identity.GroupID) {
+// prefetchReadGroups runs before each step over reads. At every maxPrefetchedReplicaCount, it calls prefetchGroups for the next ones.
+func prefetchReadGroups(replicas map[identity.GroupID]*replica, reads []Read, index int) {
 	if index%maxPrefetchedReplicaCount != 0 || len(replicas) <= maxCachedReplicaCount {
 		return
 	}
 	window := make([]*replica, 0, maxPrefetchedReplicaCount) // on the stack
-	for ; index < len(requests) && len(window) < cap(window); index++ {
-		window = append(window, replicas[getGroupID(&requests[index])])
+	for ; index < len(reads) && len(window) < cap(window); index++ {
+		window = append(window, replicas[reads[index].GroupID])
 	}
 	prefetchGroups(window)
+}
+
+// prefetchProposers is prefetchReadGroups for the admission of proposals.
+func prefetchProposers(replicas map[identity.GroupID]*replica, proposals []*Proposal, index int) {
+	if index%maxPrefetchedReplicaCount != 0 || len(replicas) <= maxCachedReplicaCount {
+		return
+	}
+	for _, proposal := range proposals[index:min(index+maxPrefetchedReplicaCount, len(proposals))] {
+		prefetch.Range(replicas[proposal.GroupID], 0, admissionBytes)
+	}
 }
 
 // prefetchReadyReplicas loads what the processing of at most maxPrefetchedReplicaCount replicas uses.
@@ -50,12 +76,23 @@ func prefetchReadyReplicas(replicas []*replica) {
 	prefetchGroups(replicas)
 	machines := make([]statemachine.Prefetcher, 0, maxPrefetchedReplicaCount) // on the stack
 	for _, r := range replicas {
-		prefetch.Object(r.storage)
-		if r.prefetcher == nil || r.proposals.appended.Len() == 0 && r.group.GetCommitIndex() <= r.appliedIndex {
+		if r.proposals.unloggedCount > 0 {
+			prefetch.Object(r.proposals.appended.Back())
+		}
+		if r.proposals.unloggedCount > 0 || !r.observed.isServing {
+			prefetch.Object(r.storage)
+		}
+		if r.log.evictedIndex > r.log.compactedIndex {
+			prefetch.Start(r.group.GetEntriesAfter(0))
+		}
+		if r.prefetcher == nil || !raft.MayCommit(r.group) {
 			continue
 		}
 		machines = append(machines, r.prefetcher)
 		prefetch.Elements(r.watches.listeners)
+		if r.proposals.appended.Len() > 0 {
+			prefetch.Object(r.proposals.appended.Front())
+		}
 		if entries := r.group.GetEntriesAfter(r.appliedIndex); len(entries) > 0 {
 			prefetchCommand(entries[0].Data)
 		}

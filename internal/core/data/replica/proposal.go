@@ -61,11 +61,32 @@ type proposalQueue struct {
 	// term, because a leader appends only after it has applied an entry of its own term.
 	appended deque.Deque[*Proposal]
 	// flow is in the admission queue whenever held has proposals that the group can append.
-	flow *admission.Flow
+	flow admission.Flow
+	// unloggedCount is the number of the last appended proposals that the group has yet to receive.
+	// It is 0 except between an admission and the process that directly follows.
+	unloggedCount int
 	// distanceEpoch is that of the Host at the last updateDistance.
 	distanceEpoch uint64
 	// syncs has at most one element for each entry from the last committed proposal on, in ascending order.
 	syncs []walSync
+}
+
+func (q *proposalQueue) countPending() int { return q.held.Len() + q.appended.Len() }
+
+// logAdmitted appends the admitted proposals to the log of group.
+func (q *proposalQueue) logAdmitted(group *raft.Group) {
+	for ; q.unloggedCount > 0; q.unloggedCount-- {
+		index := q.appended.Len() - q.unloggedCount
+		if ahead := index + maxPrefetchedReplicaCount; ahead < q.appended.Len() {
+			prefetch.Object(q.appended.At(ahead))
+		}
+		proposal := q.appended.At(index)
+		position, isAppended := group.Propose(proposal.Command)
+		if !isAppended {
+			panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", proposal.GroupID, group.GetTerm()))
+		}
+		proposal.position = position
+	}
 }
 
 // Propose replicates the commands, in order within each group, and calls done when
@@ -77,7 +98,7 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 		prefetch.Elements(proposal.Command[:min(len(proposal.Command), 1)])
 	}
 	for index, proposal := range proposals {
-		prefetchNamedGroups(h.replicas, proposals, index, func(p **Proposal) identity.GroupID { return (*p).GroupID })
+		prefetchProposers(h.replicas, proposals, index)
 		previous := proposal.Previous
 		proposal.Previous, proposal.request = nil, parent
 		switch r := h.replicas[proposal.GroupID]; {
@@ -112,7 +133,7 @@ func (r *replica) holdProposal(proposal *Proposal) {
 		return
 	}
 	r.host.timers.schedule(r, r.requestDeadline)
-	r.host.admission.Enqueue(r.proposals.flow, len(proposal.Command))
+	r.host.admission.Enqueue(&r.proposals.flow, len(proposal.Command))
 }
 
 func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
@@ -144,7 +165,7 @@ func (r *replica) canAppend() bool { return r.canServe() && !r.isLogFull() }
 // enqueueHeldProposals resumes the proposals that were held while the group could not append.
 func (r *replica) enqueueHeldProposals() {
 	if r.proposals.held.Len() > 0 && r.canAppend() {
-		r.host.admission.Enqueue(r.proposals.flow, 0)
+		r.host.admission.Enqueue(&r.proposals.flow, 0)
 	}
 }
 
@@ -157,7 +178,7 @@ func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists 
 	if held.Len() > 0 && r.canServe() {
 		if r.isOutOfSpace() {
 			r.refuseLimitedProposals(ErrDiskFull)
-		} else if r.retention.HasUnappliedDeletion() {
+		} else if !r.isSteady && r.retention.HasUnappliedDeletion() {
 			r.refuseLimitedProposals(errcode.ErrUnavailable)
 		}
 	}
@@ -174,15 +195,12 @@ func (r *replica) AppendProposal(grant admission.Grant) {
 		prefetch.Object(held.Front().request)
 		prefetch.Object(held.At(1))
 	}
-	position, isAppended := r.group.Propose(proposal.Command)
-	if !isAppended {
-		panic(fmt.Sprintf("group %d: a serving leader refused a proposal in term %d", r.assignment.GroupID, r.group.GetTerm()))
-	}
 	if r.proposals.appended.Len() == 0 {
 		r.proposals.syncs = r.proposals.syncs[:0] // they may be of entries that a later leader has replaced
 	}
-	proposal.position, proposal.grant, proposal.Times = position, grant, ProposalTimes{AdmittedAt: grant.GetAdmissionTime()}
+	proposal.grant, proposal.Times = grant, ProposalTimes{AdmittedAt: grant.GetAdmissionTime()}
 	r.proposals.appended.PushBack(proposal)
+	r.proposals.unloggedCount++
 	r.addToReadyList()
 }
 

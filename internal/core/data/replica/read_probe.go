@@ -217,7 +217,7 @@ func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads)
 		pending.attemptCount++
 		pending.probeAt = now.Add(probeRetryInterval)
 		for index := range pending.reads {
-			prefetchNamedGroups(p.host.replicas, pending.reads, index, getReadGroupID)
+			prefetchReadGroups(p.host.replicas, pending.reads, index)
 			switch r := p.host.replicas[pending.reads[index].GroupID]; {
 			case r == nil || !r.observed.isServing:
 			case pending.attemptCount >= hedgedAttempt:
@@ -232,8 +232,6 @@ func (p *readProber) startAttempts(now time.Time, isSelected func(*pendingReads)
 		p.probeDeferredGroups()
 	}
 }
-
-func getReadGroupID(read *Read) identity.GroupID { return read.GroupID }
 
 // probeQuorum probes the fastest healthy voters of r until those that may confirm round are a quorum.
 func (p *readProber) probeQuorum(r *replica, round ReadRound) {
@@ -312,7 +310,7 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 	mayConfirm := func(nodeID identity.NodeID) bool { return p.mayConfirm(nodeID, pending.round) }
 	for reads := pending.reads; len(pending.reads) > 0; pending.reads = pending.reads[1:] {
 		if finishedCount := len(reads) - len(pending.reads); finishedCount > 0 { // most calls stop at their first read
-			prefetchNamedGroups(p.host.replicas, reads[1:], finishedCount-1, getReadGroupID)
+			prefetchReadGroups(p.host.replicas, reads[1:], finishedCount-1)
 		}
 		read := &pending.reads[0]
 		r := p.host.replicas[read.GroupID]

@@ -13,60 +13,63 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
 
-// replica connects one raft.Group to its storage, its machine and its callers.
+// replica connects one raft.Group to its storage, its machine and its callers. Its fields are ordered by how
+// often they are used, because a visit loads only a prefix of them.
 type replica struct {
 	// An input that only marks the replica uses no cache line beyond these fields.
 	host    *Host
 	isReady bool // listed in host.readyReplicas or host.replayQueue
 	// isSteady means that mayUseLane held at the last process, and that all inputs since were routine.
 	isSteady bool
-	groupID  identity.GroupID
+	// awaitsFollowers is raft.AwaitsFollowers as of the last output of a steady replica.
+	awaitsFollowers bool
+	isClosed        bool
+	// idlePassCount counts the maintenance passes since the last process, up to minIdlePassCount.
+	idlePassCount uint8
+	groupID       identity.GroupID
 	// durableSequence is that of a HandleDurable at durableAt which group has yet to learn, or 0.
 	durableSequence uint64
 	durableAt       time.Time
+	group           *raft.Group
 
-	assignment Assignment
-	group      *raft.Group
-	storage    *storage.Replica
-	machine    statemachine.Machine
-	prefetcher statemachine.Prefetcher // machine, or nil
-
-	isClosed bool
-	// idlePassCount counts the maintenance passes since the last process, up to minIdlePassCount.
-	idlePassCount uint8
-	totals        totals
-	timer         timer
-
+	// The admission of a proposal to a steady replica also uses these fields.
+	machine   statemachine.Machine
+	proposals proposalQueue
+	// requestDeadline is at or before the deadline of every proposal and read.
+	requestDeadline time.Time
+	timer           timer
 	// observed is the state of group after its last output. Digests, links and
 	// requests follow it, so they agree with the messages that were sent.
 	observed observation
-	peerIDs  []identity.NodeID
 
+	// A lane also uses these fields.
+	storage          *storage.Replica
+	prefetcher       statemachine.Prefetcher // machine, or nil
+	totals           totals
+	log              logUsage
 	appliedIndex     raft.Index
 	applySequence    uint64
 	appliedBytes     int64
 	sizeBytes        int64 // of machine, after the last command
 	isSealed         bool  // likewise
 	hasObsoleteFiles bool  // a checkpoint would free disk space
+	retention        retention.Observer
+	watches          listenerList
+	published        readState
 
+	// A lane uses these fields of a leader.
+	leadership leadershipTimes
+	assignment Assignment
+
+	peerIDs []identity.NodeID
 	// holdDeadline is when requests stop waiting for the group to have a serving
 	// leader. It is zero while this replica serves or knows who does.
-	holdDeadline time.Time
-	// requestDeadline is at or before the deadline of every proposal and read.
-	requestDeadline time.Time
-	proposals       proposalQueue
-	reads           readQueue
-	watches         listenerList
-	published       readState
-
-	leadership   leadershipTimes
-	changeBudget stall.ChangeBudget
-	log          logUsage
-	catchUp      catchUpState
-	throttle     throttle.Limiter
-	tasks        leaderTasks
-	retention    retention.Observer
-
+	holdDeadline       time.Time
+	reads              readQueue
+	changeBudget       stall.ChangeBudget
+	catchUp            catchUpState
+	throttle           throttle.Limiter
+	tasks              leaderTasks
 	targetProgress     throttle.Progress
 	configurationCheck configurationCheck
 }
@@ -95,11 +98,14 @@ func (r *replica) addToReadyList() {
 
 // process runs on the loop. A step that routine inputs can need belongs in lane.processReplica too, or in mayUseLane.
 func (r *replica) process(now time.Time) {
+	r.isSteady = false
 	r.takeInputs(now)
 	r.transferMisplacedLeadership(now)
 	r.startReadRound(now)
 	r.handleOutput(now, nil)
-	r.observeRetention(now)
+	if r.isFollowingLeader() && r.catchUp.transfer == nil && !r.catchUp.isStopping {
+		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
+	}
 	r.refuseUnservableRequests(now)
 	r.updateMoveTarget(now)
 	r.enqueueHeldProposals()
@@ -108,21 +114,17 @@ func (r *replica) process(now time.Time) {
 	r.idlePassCount = 0
 	r.host.timers.schedule(r, r.getDeadline())
 	r.isSteady = r.host.canFork && !r.isReady && r.mayUseLane()
+	r.awaitsFollowers = r.isSteady && raft.AwaitsFollowers(r.group)
 }
 
 // takeInputs gives the group the inputs that have only marked the replica.
 func (r *replica) takeInputs(now time.Time) {
 	r.timer.reset()
+	r.proposals.logAdmitted(r.group)
 	if r.durableSequence != 0 {
 		r.group.AcknowledgeWrite(r.durableSequence, now)
 		r.proposals.recordDurability(r.group.GetDurableIndex(), r.durableAt)
 		r.durableSequence = 0
-	}
-}
-
-func (r *replica) observeRetention(now time.Time) {
-	if r.isFollowingLeader() && r.catchUp.transfer == nil && !r.catchUp.isStopping {
-		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
 	}
 }
 
@@ -161,7 +163,9 @@ func (r *replica) getDeadline() time.Time {
 // HandleDurable implements storage.Owner.
 func (r *replica) HandleDurable(sequence uint64) {
 	r.durableSequence, r.durableAt = sequence, r.host.config.Loop.Now()
-	r.markRoutineInput()
+	if !r.isSteady || !r.awaitsFollowers { // otherwise the next response or retry takes the input
+		r.markRoutineInput()
+	}
 }
 
 // CaptureCheckpoint implements storage.Owner.

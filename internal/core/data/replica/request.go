@@ -47,10 +47,12 @@ func (h *Host) finishPart(parent *request) {
 }
 
 func (r *replica) hasRequests() bool {
-	return r.proposals.held.Len()+r.proposals.appended.Len()+r.reads.waiters.Len() > 0
+	return r.proposals.countPending()+r.reads.waiters.Len() > 0
 }
 
-func (r *replica) canServe() bool { return r.observed.isServing && !r.group.IsTransferring() }
+func (r *replica) canServe() bool {
+	return r.observed.isServing && (r.isSteady || !r.group.IsTransferring())
+}
 
 // updateHoldDeadline starts the hold when requests can be neither served nor
 // redirected. That includes a former leader's proposals, until it learns their outcome.

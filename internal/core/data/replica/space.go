@@ -76,6 +76,9 @@ func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
 	for index := range entries {
 		entryBytes += int64(len(entries[index].Data))
 	}
+	if entryBytes <= maxExemptBytes {
+		return true
+	}
 	reserved, usage, now := &h.spaceReservation, h.config.Store.GetUsage(), h.config.Loop.Now()
 	if usage != reserved.usage {
 		*reserved = spaceReservation{usage: usage, earlierBytes: reserved.entryBytes, earlierDeadline: reserved.earlierDeadline}
@@ -84,12 +87,10 @@ func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
 		reserved.earlierBytes = 0
 	}
 	pendingBytes := reserved.earlierBytes + reserved.entryBytes + h.config.Store.GetQueuedBytes() + h.config.GetUnwrittenBytes()
-	if entryBytes > maxExemptBytes {
-		if pendingBytes > maxExemptBytes && usage.TotalBytes > 0 && pendingBytes+entryBytes > usage.AvailableBytes/2 {
-			return false
-		}
-		reserved.entryBytes, reserved.earlierDeadline = reserved.entryBytes+entryBytes, now.Add(maxWriteDelay)
+	if pendingBytes > maxExemptBytes && usage.TotalBytes > 0 && pendingBytes+entryBytes > usage.AvailableBytes/2 {
+		return false
 	}
+	reserved.entryBytes, reserved.earlierDeadline = reserved.entryBytes+entryBytes, now.Add(maxWriteDelay)
 	return true
 }
 
@@ -112,7 +113,7 @@ func (r *replica) isLocalDiskFull() bool {
 func (r *replica) isOutOfSpace() bool {
 	isFull := func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) >= r.getRefusalLevel() }
 	return r.isLocalDiskFull() ||
-		r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(r.getRefusalLevel())
+		r.host.fullPeerCount > 0 && r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(r.getRefusalLevel())
 }
 
 // isWithholdingFrom applies rule 2.

@@ -187,5 +187,5 @@ func (u *logUsage) setSize(sizeBytes int64) (addedBytes int64) {
 }
 
 func (r *replica) isLogFull() bool {
-	return r.host.tail.logBytes > maxLogFactor*r.host.tail.maxBytes && r.group.GetLastIndex() > r.group.GetCommitIndex()
+	return r.host.tail.logBytes > maxLogFactor*r.host.tail.maxBytes && (r.proposals.unloggedCount > 0 || r.group.GetLastIndex() > r.group.GetCommitIndex())
 }

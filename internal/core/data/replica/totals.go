@@ -18,24 +18,20 @@ type totals struct {
 	leaderCount, throttledCount, leaderlessCount, recoveringCount int32
 }
 
-func (t *totals) add(part totals, factor int32) {
-	t.storedBytes += int64(factor) * part.storedBytes
-	t.leaderCount += factor * part.leaderCount
-	t.throttledCount += factor * part.throttledCount
-	t.leaderlessCount += factor * part.leaderlessCount
-	t.recoveringCount += factor * part.recoveringCount
-}
-
-// setTotals replaces the replica's part of sum, which is Host.totals or a change of that.
-func (r *replica) setTotals(part totals, sum *totals) {
-	sum.add(r.totals, -1)
-	sum.add(part, 1)
+// setTotals replaces the replica's part of Host.totals.
+func (r *replica) setTotals(part totals) {
+	sum := &r.host.totals
+	sum.storedBytes += part.storedBytes - r.totals.storedBytes
+	sum.leaderCount += part.leaderCount - r.totals.leaderCount
+	sum.throttledCount += part.throttledCount - r.totals.throttledCount
+	sum.leaderlessCount += part.leaderlessCount - r.totals.leaderlessCount
+	sum.recoveringCount += part.recoveringCount - r.totals.recoveringCount
 	r.totals = part
 }
 
 func (r *replica) updateTotals() {
 	if !r.isClosed {
-		r.setTotals(r.computeTotals(), &r.host.totals)
+		r.setTotals(r.computeTotals())
 	}
 }
 

@@ -51,8 +51,14 @@ func (l *extentList) appendPart(position int64, part []byte) {
 
 // findExtent returns the index of the first extent that ends after position.
 func (l *extentList) findExtent(position int64) int {
-	index, _ := slices.BinarySearchFunc(l.extents, position+1, func(e extent, end int64) int { return cmp.Compare(e.getEnd(), end) })
-	return index
+	// Tailing readers need one of the last extents, and each step of a search in all of them would miss the cache.
+	const recentCount = 8
+	start := max(len(l.extents)-recentCount, 0)
+	if start > 0 && l.extents[start].start > position {
+		start = 0
+	}
+	index, _ := slices.BinarySearchFunc(l.extents[start:], position+1, func(e extent, end int64) int { return cmp.Compare(e.getEnd(), end) })
+	return start + index
 }
 
 // appendSlices appends the bytes from start to end to parts, as far as the list and the capacity of parts

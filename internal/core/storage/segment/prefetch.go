@@ -12,6 +12,7 @@ func (l *Log) Prefetch(depth int) {
 		prefetch.Object(l)
 	case 1:
 		prefetch.Object(l.files)
+		prefetch.End(l.layout.activeIndex.complete)
 	case 2, 3, MaxPrefetchDepth:
 		l.files.prefetchLastTail(depth - 2)
 	}
