@@ -18,6 +18,9 @@ const (
 	// releases, so the pause between passes doubles from checkInterval only up to maxPassInterval.
 	minBusyCheckCount = 2
 	maxPassInterval   = time.Minute
+	// A step blocks the page faults of the process, so a pause of pauseFactor times its duration follows.
+	pauseFactor       = 2
+	minPausedStepTime = time.Millisecond
 )
 
 // CollapseWhileBusy works in the background until stop, or until the system refuses. The move of a page stalls
@@ -38,7 +41,15 @@ func runPasses(ctx context.Context, isBusy func() bool) {
 			continue
 		}
 		nextPassCount += min(nextPassCount, int(maxPassInterval/checkInterval))
-		if err := collapseHeap(func() bool { return ctx.Err() == nil && isBusy() }); errors.Is(err, errors.ErrUnsupported) {
+		stepStartTime := time.Now()
+		pauseBeforeStep := func() (mayContinue bool) {
+			if stepTime := time.Since(stepStartTime); stepTime >= minPausedStepTime {
+				wakeup.Sleep(ctx, pauseFactor*stepTime)
+				stepStartTime = time.Now()
+			}
+			return ctx.Err() == nil && isBusy()
+		}
+		if err := collapseHeap(pauseBeforeStep); errors.Is(err, errors.ErrUnsupported) {
 			return
 		}
 	}
