@@ -37,6 +37,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/remotegc"
 	"github.com/churnlog/churnlog/internal/core/service/transaction"
 	"github.com/churnlog/churnlog/internal/core/service/verify"
+	"github.com/churnlog/churnlog/internal/core/service/zoneread"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage"
 	"github.com/churnlog/churnlog/internal/core/storage/objectstore"
@@ -121,6 +122,7 @@ type Core struct {
 	Repair    *repair.Service
 	Agent     *cluster.Agent
 	Router    *forward.Router
+	ZoneReads *zoneread.Service
 	Verifier  *verify.Service
 	Recovery  *recovery.Service
 	Groups    *coordinator.Service
@@ -325,6 +327,7 @@ func (c *Core) Start() error {
 		Host:      c.Host,
 		Cluster:   c.Agent,
 	})
+	c.ZoneReads = zoneread.NewService(zoneread.Config{Loop: environment.Loop, Host: c.Host, Cluster: c.Agent, ReadPartitions: c.Router.Read})
 	c.Verifier = verify.NewService(verify.Config{
 		Loop:      environment.Loop,
 		Scheduler: environment.Scheduler,
@@ -370,6 +373,7 @@ func (c *Core) Start() error {
 // Stop ends all activity on the loop, where it runs.
 func (c *Core) Stop() {
 	c.userPoll.step.Stop()
+	c.ZoneReads.Close()
 	c.Groups.Close()
 	c.Transactions.Close()
 	c.Agent.Close()

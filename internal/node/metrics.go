@@ -261,6 +261,8 @@ func (l *sampleList) addKafka(stats kafka.Stats) {
 		newGauge("kafka_response_memory_bytes", stats.ResponseMemoryBytes, "Memory reserved for responses."),
 		newCounter("kafka_produced_bytes_total", stats.ProducedBytes, "Bytes of appended record batches."),
 		newCounter("kafka_fetched_bytes_total", stats.FetchedBytes, "Bytes of fetched record batches."),
+		newCounter("kafka_rack_fetched_bytes_total", stats.RackFetchedBytes, "Fetched bytes of consumers that name a rack."),
+		newCounter("kafka_cross_zone_fetched_bytes_total", stats.CrossZoneFetchedBytes, "The part of those that came from another zone."),
 		newCounter("kafka_produce_errors_total", stats.ProduceErrorCount, "Partitions of Produce requests answered with an error."),
 		newCounter("kafka_fetch_errors_total", stats.FetchErrorCount, "Partitions of Fetch requests answered with an error."),
 		newCounter("kafka_malformed_requests_total", stats.MalformedRequestCount, "Requests that closed their connection."),

@@ -230,6 +230,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 		Loops:        n.loops,
 		Replicas:     n.core.Host,
 		Router:       n.core.Router,
+		ZoneReads:    n.core.ZoneReads,
 		Cluster:      n.core.Agent,
 		Groups:       n.core.Groups,
 		Transactions: n.core.Transactions,

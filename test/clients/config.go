@@ -28,6 +28,8 @@ type Config struct {
 	// ServeArguments are added to the command line of every node.
 	ServeArguments []string
 	NodeCount      int
+	// ZoneCount, if positive, spreads the nodes over that many zones, and gives each consumer one of them as its rack.
+	ZoneCount int
 	// Mechanism, if set, secures the cluster. Clients then use TLS and this SASL mechanism.
 	Mechanism string
 	// PeerNetwork, if set, carries the unencrypted traffic between the nodes. Its endpoints are their indexes.

@@ -20,8 +20,9 @@ type Result struct {
 	Client   string `json:"client"`
 	Version  string `json:"version"`
 
-	AcknowledgementDelays Delays `json:"acknowledgement_delays"`
-	DeliveryDelays        Delays `json:"delivery_delays"`
+	AcknowledgementDelays Delays      `json:"acknowledgement_delays"`
+	DeliveryDelays        Delays      `json:"delivery_delays"`
+	ZoneTraffic           ZoneTraffic `json:"zone_traffic,omitzero"`
 	// Violations are the findings that the scenario forbids.
 	Violations      []Finding `json:"violations"`
 	AllowedFindings []Finding `json:"allowed_findings"`
@@ -48,6 +49,10 @@ func RunScenario(ctx context.Context, scenario Scenario, config Config) (results
 	if err := r.startWorkloads(ctx); err != nil {
 		return nil, err
 	}
+	samplingContext, stopSampling := context.WithCancel(ctx)
+	defer stopSampling()
+	sampledTraffic := make(chan ZoneTraffic, 1)
+	testbed.drivers.Go(func() { sampledTraffic <- testbed.measureZoneTraffic(samplingContext) })
 	for index, startTime := 0, time.Now(); index < config.NodeCount || time.Since(startTime) < config.MinDuration; index++ {
 		if !wakeup.Sleep(ctx, config.Pause) {
 			return nil, ctx.Err()
@@ -57,9 +62,12 @@ func RunScenario(ctx context.Context, scenario Scenario, config Config) (results
 		}
 	}
 	r.logStep("check the results")
+	stopSampling()
+	zoneTraffic := <-sampledTraffic
 	results = make([]Result, len(r.workloads))
 	return results, r.forEachWorkload(ctx, func(ctx context.Context, index int) (err error) {
 		results[index], err = r.collectResult(ctx, r.workloads[index])
+		results[index].ZoneTraffic = zoneTraffic
 		return err
 	})
 }

@@ -49,6 +49,11 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 	if t.cluster, err = devcluster.New(clusterConfig); err != nil {
 		return nil, err
 	}
+	for index, node := range t.cluster.Nodes {
+		if config.ZoneCount > 0 {
+			node.ServeArguments = []string{"--zone", t.getZone(index)}
+		}
+	}
 	t.admin = t.cluster.NewAdminClient()
 	if err := t.addPeerProxies(); err != nil {
 		return nil, errors.Join(err, t.close())
@@ -61,6 +66,8 @@ func startTestbed(ctx context.Context, config Config) (t *testbed, err error) {
 	}
 	return t, nil
 }
+
+func (t *testbed) getZone(index int) string { return fmt.Sprint("zone-", index%t.config.ZoneCount) }
 
 func (t *testbed) addPeerProxies() (err error) {
 	if t.config.PeerNetwork == nil {
@@ -106,6 +113,9 @@ func (t *testbed) startProducer(ctx context.Context, client Client, login login)
 
 func (t *testbed) startConsumer(ctx context.Context, client Client, index int) (*driver, error) {
 	command := t.newDriverCommand(ctx, client, "consume", client.consumerSettings...)
+	if t.config.ZoneCount > 0 {
+		command.Env = append(command.Env, "RACK="+t.getZone(index))
+	}
 	return t.connectDriver(command, t.login, fmt.Sprintf("%s.consumer-%d.log", client.Name, index+1))
 }
 

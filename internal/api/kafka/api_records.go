@@ -11,7 +11,7 @@ import (
 func listRecordAPIs() []*api {
 	return []*api{
 		newAPI(kmsg.Produce, 0, 12, access.WriteTopic, prepareProduce),
-		newAPI(kmsg.Fetch, 4, 16, access.ReadTopic, serveOnLoop((*connection).serveFetch)),
+		newAPI(kmsg.Fetch, 4, 17, access.ReadTopic, serveOnLoop((*connection).serveFetch)),
 		newAPI(kmsg.ListOffsets, 1, 10, access.DescribeTopic, serveOnLoop((*connection).serveListOffsets)),
 		newAPI(kmsg.Metadata, 0, 13, access.DescribeTopic, serveOffloaded((*connection).serveMetadata)),
 		newAPI(kmsg.InitProducerID, 0, 5, access.IdempotentWriteCluster, prepareInitProducerID),

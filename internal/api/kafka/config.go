@@ -81,6 +81,7 @@ type Config struct {
 	Loops        *eventloop.Pool
 	Replicas     Replicas
 	Router       Router
+	ZoneReads    ZoneReads
 	Cluster      Cluster
 	Groups       Groups
 	Transactions Transactions

@@ -50,13 +50,14 @@ type connection struct {
 	workBytes     int  // since the last yield
 
 	// Only the writer uses these fields.
-	output         *wire.Writer
-	traces         responseTraces
-	previousFetch  fetchSummary
-	fetchSession   *fetchSession // or nil
-	backlog        backlogPacer
-	refusals       refusalTracker
-	hasWriterEnded bool
+	output           *wire.Writer
+	traces           responseTraces
+	previousFetch    fetchSummary
+	fetchSession     *fetchSession // or nil
+	backlog          backlogPacer
+	refusals         refusalTracker
+	zoneRedirections handover.ZoneRedirections
+	hasWriterEnded   bool
 	// lastResponseTime is when the writer last finished its ready calls.
 	lastResponseTime time.Time
 }

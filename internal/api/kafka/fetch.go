@@ -36,6 +36,7 @@ type fetch struct {
 	policy     clientprofile.FetchPolicy
 	// session may be nil. Otherwise targets has only its active partitions.
 	session    *fetchSession
+	zone       *zoneFetch // nil without a rack
 	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
 	// mayDelayMove builds these sets when it first needs them.
@@ -100,6 +101,11 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
 	c.resolveTargets(c.writer, current, f.targets)
+	if f.zone = newZoneFetch(f); f.zone != nil {
+		if err := f.zone.redirectToFollowers(); err != nil {
+			return err
+		}
+	}
 
 	if err := f.collectRecords(); err != nil {
 		f.records.release()
@@ -110,7 +116,12 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 		return errDismissed
 	}
 	for index := range f.targets {
-		c.disconnectAfterRefusal(f.targets[index].groupID, f.targets[index].errorCode)
+		if f.zone == nil || f.sources[index].preferredReplica == 0 {
+			c.disconnectAfterRefusal(f.targets[index].groupID, f.targets[index].errorCode)
+		}
+	}
+	if f.zone != nil {
+		f.zone.countBytes()
 	}
 	f.recordHintlessClient()
 	f.chargeBacklogBytes()
@@ -208,7 +219,11 @@ func (c *connection) reserveLongPoll(waiting *call) bool {
 // covers all that was acknowledged before the request.
 func (f *fetch) pollRecords() (needsConfirmation bool, err error) {
 	c := f.connection
-	watch := c.server.core.watchReads(c.writer, f.reads, f.forwardedReads)
+	reads := f.reads
+	if f.zone != nil {
+		reads = f.zone.listWatchedReads()
+	}
+	watch := c.server.core.watchReads(c.writer, reads, f.forwardedReads)
 	defer watch.stop()
 	for {
 		f.records.release() // a waiting request holds no response memory

@@ -13,14 +13,25 @@ import (
 
 // readConfirmedRecords reads each partition on this node if it leads, or else as the policy says.
 func (f *fetch) readConfirmedRecords() error {
-	if err := f.confirmAllPartitions(); err != nil {
+	confirm := f.confirmAllPartitions
+	if f.zone != nil {
+		confirm = f.zone.confirmAllPartitions
+	}
+	if err := confirm(); err != nil {
 		return err
 	}
 	f.call.trace.EndStage(stage.Confirm)
-	if f.policy == clientprofile.FetchRefreshed {
+	switch f.policy {
+	case clientprofile.FetchRefreshed:
 		f.planRefresh()
+	case clientprofile.FetchRefused:
+		f.unconfirmedIndexes = nil
+	case clientprofile.FetchForwarded, clientprofile.FetchRedirected:
 	}
-	if f.policy != clientprofile.FetchRefused && len(f.unconfirmedIndexes) > 0 {
+	if f.zone != nil {
+		f.unconfirmedIndexes = append(f.unconfirmedIndexes, f.zone.laggingIndexes...)
+	}
+	if len(f.unconfirmedIndexes) > 0 {
 		memory, err := f.forwardWithinMemory()
 		f.call.trace.EndStage(stage.Forward)
 		defer memory.Release()
@@ -90,8 +101,8 @@ func (f *fetch) dropForwardedBatches() {
 // isForwardingComplete reports whether a forwarded partition has records or a redirection.
 func (f *fetch) isForwardingComplete() bool {
 	for readIndex := range f.forwardedReads {
-		read, isLoading := &f.forwardedReads[readIndex], f.partitions[f.unconfirmedIndexes[readIndex]].miss != nil
-		if read.Offset < f.getLimit(read.Offsets) && !isLoading || f.policy == clientprofile.FetchRedirected {
+		read, index := &f.forwardedReads[readIndex], f.unconfirmedIndexes[readIndex]
+		if read.Offset < f.getLimit(read.Offsets) && f.partitions[index].miss == nil || f.policy == clientprofile.FetchRedirected && !f.sources[index].isInZone {
 			return true
 		}
 	}

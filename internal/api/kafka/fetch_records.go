@@ -195,15 +195,17 @@ func (f *fetch) readPartition(isBuffered bool, index int, destination []byte) {
 	switch {
 	case err == nil:
 		fetched.batches, fetched.aborted = batches, aborted
-		fetched.isSourceExhausted = source.forwarded != nil && fetched.getNextOffset() >= f.getLimit(source.reader.GetOffsets())
+		fetched.isSourceExhausted = !source.isLeader() && fetched.getNextOffset() >= f.getLimit(source.reader.GetOffsets())
 	case errors.Is(err, partition.ErrNotBuffered):
 		f.needsFiles = true
-	case errors.Is(err, partition.ErrClosed) && f.policy != clientprofile.FetchRefused:
+	case errors.Is(err, partition.ErrClosed) && (f.policy != clientprofile.FetchRefused || source.isInZone):
 		fetched.isSourceExhausted = true // the replica has moved, so the next request is forwarded
+	case errors.Is(err, partition.ErrOffsetOutOfRange) && !source.isLeader():
+		fetched.isSourceExhausted = true // the leader decides the next request
 	case chunkcache.GetMiss(err) != nil:
 		fetched.miss, f.hasMiss = chunkcache.GetMiss(err), true
 	default:
-		t.errorCode = f.connection.server.translateReadError(t, err)
+		t.errorCode = f.connection.server.translateReadError(t, source, err)
 	}
 }
 

@@ -131,7 +131,7 @@ func (e *fetchEncoder) appendActivePartition(f *fetch, index int) {
 // findPreferredReplica returns the broker to which the partition at index is redirected, or noValue.
 func (f *fetch) findPreferredReplica(index int) (brokerID int32) {
 	cluster, source := f.connection.server.config.Cluster, &f.sources[index]
-	if f.policy == clientprofile.FetchRedirected && source.forwarded != nil && source.leader.NodeID != cluster.GetNodeID() {
+	if f.policy == clientprofile.FetchRedirected && source.forwarded != nil && !source.isInZone && source.leader.NodeID != cluster.GetNodeID() {
 		if node, exists := cluster.GetView().GetNode(source.leader.NodeID); exists {
 			return int32(node.BrokerID)
 		}

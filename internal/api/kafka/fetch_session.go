@@ -25,8 +25,9 @@ type (
 )
 
 type sessionState struct {
-	member      *idleMember // nil unless the partition is idle
-	targetIndex int         // in the current request, unless the partition is idle
+	member             *idleMember // nil unless the partition is idle
+	targetIndex        int         // in the current request, unless the partition is idle
+	hasReturnedRecords bool
 }
 
 // fetchSession belongs to the writer of its connection.
@@ -254,6 +255,7 @@ func (f *fetch) finishSessionRequest() {
 	active, reads := s.ListActive(), f.reads
 	s.FinishRequest(func(index int) fetchsession.Outcome {
 		outcome, p := f.getOutcome(index), active[index]
+		p.State.hasReturnedRecords = p.State.hasReturnedRecords || outcome.HasRecords
 		var read *replica.Read
 		if len(reads) > 0 && reads[0].GroupID == f.targets[index].groupID {
 			read, reads = &reads[0], reads[1:]

@@ -59,7 +59,7 @@ func TestLeaderChangeDuringALongPollInEveryVersion(t *testing.T) {
 			h.appendBatches(topic.Groups[1], recordbatchtest.EncodeValues("value"), 1)
 		}
 		switch moved := client.receiveFetchResults(request)[1]; {
-		case version < 11 || version == 16:
+		case version < 11 || version >= 16:
 			requireCode(t, kerr.NotLeaderForPartition, moved.ErrorCode)
 		case version == 11:
 			require.EqualValues(t, 1, moved.HighWatermark)

@@ -132,7 +132,7 @@ func (s *Server) findOffset(t *target, source readSource, timestampMillis int64,
 	case source.forwarded != nil:
 		result.Offset, result.Timestamp = source.forwarded.FoundOffset, source.forwarded.FoundMillis
 	case source.lookup.err != nil:
-		result.ErrorCode = s.translateReadError(t, source.lookup.err)
+		result.ErrorCode = s.translateReadError(t, &source, source.lookup.err)
 	case source.lookup.offset != noValue:
 		result.Offset, result.Timestamp = source.lookup.offset, source.lookup.timestampMillis
 	}
@@ -182,7 +182,7 @@ func (s *Server) findEpochEnd(ctx context.Context, t *target, source readSource,
 	default:
 		endOffset, hasEpoch, err := source.reader.FindEpochEnd(ctx, epoch)
 		if err != nil {
-			result.ErrorCode = s.translateReadError(t, err)
+			result.ErrorCode = s.translateReadError(t, &source, err)
 			break
 		}
 		if !hasEpoch { // a record of epoch proves that its leader had the same log up to there

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
+	"github.com/churnlog/churnlog/internal/core/service/zoneread"
 )
 
 const (
@@ -48,16 +49,27 @@ type readSource struct {
 	// the partition, or else reader is set. With both, reader supplies the records.
 	reader    *partition.Reader
 	forwarded *forward.Read
+	// followed replaces forwarded for a follower in the client's zone, whose reader has a long poll of its own.
+	followed *zoneread.Read
+	// isInZone keeps the client at this node, even if the leader supplies the records.
+	isInZone bool
 	// lookup is set by findOffsetsByTime.
 	lookup *timeLookup
 }
 
 func (s *readSource) getOffsets() partition.Offsets {
-	if s.forwarded != nil {
+	switch {
+	case s.forwarded != nil:
 		return s.forwarded.Offsets
+	case s.followed != nil:
+		return s.followed.GetOffsets()
+	default:
+		return s.reader.GetOffsets()
 	}
-	return s.reader.GetOffsets()
 }
+
+// isLeader reports whether this node has confirmed the read.
+func (s *readSource) isLeader() bool { return s.forwarded == nil && s.followed == nil }
 
 // checkEpoch fences an older epoch only if it precedes a disaster recovery. Nothing else
 // truncates a record that a client has read.
@@ -144,7 +156,7 @@ func (s *readSet) applyReads() {
 		if read.Err == nil && reader.IsSealed() {
 			read.Err = errcode.ErrNotLeader // a stale view can lead to a deleted topic whose name belongs to a new one
 		}
-		source.leader, source.reader, source.forwarded = read.Leader, nil, nil
+		source.leader, source.reader, source.forwarded, source.followed, source.isInZone = read.Leader, nil, nil, nil, false
 		if read.Err != nil {
 			// Java and kafka-python throw the other retriable codes to the application.
 			t.errorCode = kerr.NotLeaderForPartition.Code
@@ -156,9 +168,9 @@ func (s *readSet) applyReads() {
 }
 
 // translateReadError returns the error code for a failed read from the machine of t.
-func (s *Server) translateReadError(t *target, err error) int16 {
+func (s *Server) translateReadError(t *target, source *readSource, err error) int16 {
 	if errors.Is(err, partition.ErrOffsetOutOfRange) {
-		return kerr.OffsetOutOfRange.Code
+		return source.refuseOffset(source.leader)
 	}
 	if !errors.Is(err, partition.ErrClosed) {
 		s.config.Logger.Warn("reading a partition failed", "group_id", t.groupID, "error", err)

@@ -19,6 +19,8 @@ type Stats struct {
 	// ProducedBytes and FetchedBytes count record batches in their wire format.
 	ProducedBytes uint64
 	FetchedBytes  uint64
+	// RackFetchedBytes is the part for consumers that name a rack, and CrossZoneFetchedBytes the part of that from another zone.
+	RackFetchedBytes, CrossZoneFetchedBytes uint64
 	// ProduceLatencies has, per Produce request, the time from its decoding to its response.
 	ProduceLatencies latency.Snapshot
 	// ProduceErrorCount and FetchErrorCount count partitions answered with an error.
@@ -40,6 +42,8 @@ type Stats struct {
 type counters struct {
 	producedBytes           atomic.Uint64
 	fetchedBytes            atomic.Uint64
+	rackFetchedBytes        atomic.Uint64
+	crossZoneFetchedBytes   atomic.Uint64
 	produceErrorCount       atomic.Uint64
 	fetchErrorCount         atomic.Uint64
 	malformedRequestCount   atomic.Uint64
@@ -80,6 +84,8 @@ func (s *Server) GetStats() Stats {
 		RequestCounts:           requestCounts,
 		ProducedBytes:           s.counters.producedBytes.Load(),
 		FetchedBytes:            s.counters.fetchedBytes.Load(),
+		RackFetchedBytes:        s.counters.rackFetchedBytes.Load(),
+		CrossZoneFetchedBytes:   s.counters.crossZoneFetchedBytes.Load(),
 		ProduceLatencies:        s.counters.appendLatencies.TakeSnapshot().Add(s.counters.refusalLatencies.TakeSnapshot()),
 		ProduceErrorCount:       s.counters.produceErrorCount.Load(),
 		FetchErrorCount:         s.counters.fetchErrorCount.Load(),

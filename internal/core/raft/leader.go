@@ -112,6 +112,7 @@ func (g *Group) advanceLeader(now time.Time, output *Output) {
 	isCommitDue := sched.IsDue(l.commitDeadline, now)
 	isLazy := g.config.HasLazyFollowers != nil && g.config.HasLazyFollowers() && !g.HasOpenMove()
 	for _, f := range l.followers {
+		g.expediteCommit(f)
 		g.replicateTo(f, isNewReadRound, isCommitDue && g.isCommitIndexUnsent(f), isLazy, now, output)
 	}
 	switch {

@@ -53,6 +53,9 @@ type session struct {
 	rewindIndex     Index
 	rewindCount     uint64
 	sentCommitIndex Index
+	// promptIndex is the last commit index that ExpediteCommits has covered, and promptCommitCount the number that remains.
+	promptIndex       Index
+	promptCommitCount uint8
 	// isMessageDue makes the next output hold a message even if there are no entries to send.
 	isMessageDue bool
 

@@ -21,6 +21,7 @@ var workloadFactories = []func(*simulation) workload{
 	newRemoteWorkload,
 	newCompactionWorkload,
 	newACLWorkload,
+	newZoneReadWorkload,
 	newAssignmentWorkload,
 }
 

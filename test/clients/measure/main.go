@@ -53,6 +53,7 @@ func parseFlags() (parsed options, err error) {
 	pflag.DurationVar(&config.MinDuration, "duration", 0, "time for which to repeat each scenario (default: once per node)")
 	pflag.DurationVar(&config.Pause, "pause", 0, "time before the change of each node")
 	pflag.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of nodes")
+	pflag.IntVar(&config.ZoneCount, "zones", 0, "zones of the nodes, which the consumers name as their racks")
 	pflag.IntVar(&config.ProducerCount, "producers", config.ProducerCount, "producers per client, which share its rate")
 	pflag.IntVar(&config.TopicCount, "topics", config.TopicCount, "topics per client; each producer sends to three, and the group reads all")
 	pflag.IntVar(&config.PartitionCount, "partitions", config.PartitionCount, "partitions per topic")
@@ -136,6 +137,9 @@ func printResults(results []clients.Result) error {
 	for _, result := range results {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", result.Scenario, result.Client, result.Version,
 			formatDelays(result.AcknowledgementDelays), formatDelays(result.DeliveryDelays))
+	}
+	if traffic := results[0].ZoneTraffic; traffic.FetchedBytes > 0 {
+		fmt.Fprintf(table, "across zones: %.2f%% of %.0f bytes\n", 100*traffic.CrossZoneBytes/traffic.FetchedBytes, traffic.FetchedBytes)
 	}
 	for _, result := range results {
 		for _, finding := range result.AllowedFindings {

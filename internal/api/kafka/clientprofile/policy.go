@@ -22,6 +22,9 @@ const (
 // HasFetchHints reports whether a client that sends Fetch requests of version can follow a leader change at once.
 func HasFetchHints(version int16) bool { return version >= minHintFetchVersion }
 
+// MayReadFromFollowers is false for the version of kafkajs and librdkafka 2.0, which stay with a failed follower for minutes.
+func MayReadFromFollowers(version int16) bool { return version > forwardedFetchVersion }
+
 // Produce is what the policy of a Produce request depends on.
 type Produce struct {
 	Version, Acks int16

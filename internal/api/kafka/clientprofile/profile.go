@@ -41,6 +41,9 @@ type Profile struct {
 	// FollowsPreferredReplica means that the client moves to a preferred read replica without a backoff,
 	// even if its metadata lacks that replica.
 	FollowsPreferredReplica bool
+	// LeavesFailedFollower means that the client returns to the leader by itself when its preferred read replica
+	// fails or leaves Metadata. Others return when the leader epoch changes.
+	LeavesFailedFollower bool
 	// ReconnectsAfterFetchHint means that each Fetch response with a leader hint makes the client reconnect to all nodes.
 	ReconnectsAfterFetchHint bool
 	// LooksUpOnOtherConnection means that a consumer that moves restarts all its polls, and meanwhile

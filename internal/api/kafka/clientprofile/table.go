@@ -39,7 +39,7 @@ var table = []row{
 	},
 	{
 		names:   []string{"apache-kafka-java"},
-		profile: Profile{Name: "java", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, FailsCommitsAfterRedirection: true},
+		profile: Profile{Name: "java", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, FailsCommitsAfterRedirection: true, LeavesFailedFollower: true},
 	},
 	{
 		names: []string{"librdkafka"}, namePrefixes: []string{"confluent-kafka-"},
@@ -47,6 +47,7 @@ var table = []row{
 		profile: Profile{
 			Name: "librdkafka", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, KeepsController: true,
 			LosesLeadersWithBroker: true, FollowsHintOnSuccess: true, BumpsEpochAfterSequenceError: true, AwaitsOmittedCoordinator: true,
+			LeavesFailedFollower: true,
 		},
 	},
 	{

@@ -34,6 +34,8 @@ type Query struct {
 	TimestampMillis *int64 `cbor:"4,keyasint,omitempty"`
 	// ReservedBytes, if positive, asks for only the batch at Offset, up to that size.
 	ReservedBytes int `cbor:"5,keyasint,omitempty"`
+	// FollowerID, unless 0, is the node whose replica supplies the records, and so needs each commit index at once.
+	FollowerID identity.NodeID `cbor:"6,keyasint,omitempty"`
 	// IsCommittedOnly limits the batches to the last stable offset, and asks for Read.Aborted.
 	IsCommittedOnly bool `cbor:"80,keyasint,omitempty"`
 }
@@ -57,9 +59,12 @@ type Read struct {
 
 	FoundOffset, FoundMillis int64
 
-	generation   raft.Generation // of Reader
-	appliedIndex raft.Index
-	destination  destination
+	// AppliedIndex is the leader's at Offsets.
+	AppliedIndex raft.Index
+
+	generation    raft.Generation // of Reader
+	cleanedOffset int64           // of the leader
+	destination   destination
 	// skipsLocalCopy is set once the leader has reported a compaction that Reader lacks.
 	skipsLocalCopy bool
 }
@@ -167,7 +172,7 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 			continue
 		}
 		l.recordOutcome(read.destination, read.Leader, read.Err)
-		if read.Err == nil && read.Reader != nil && read.lacksCompaction(results[index].CleanedOffset) {
+		if read.Err == nil && read.Reader != nil && read.LacksCompaction(read.Reader) {
 			read.skipsLocalCopy, retries = true, append(retries, read)
 		}
 		if !isRefusal(read.Err) || sched.IsDue(o.deadline, loop.Now()) {
@@ -185,14 +190,14 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 	}
 }
 
-// lacksCompaction reports whether Reader may have a record at Offset that the leader has removed. A consumer that read
+// LacksCompaction reports whether local may have a record at Offset that the leader has removed. A consumer that read
 // such a value from a replica that was away could find its tombstone expired, and keep a deleted key.
-func (r *Read) lacksCompaction(leaderCleanedOffset int64) bool {
-	return max(r.Offset, r.Reader.GetCleanedOffset()) < leaderCleanedOffset
+func (r *Read) LacksCompaction(local *partition.Reader) bool {
+	return max(r.Offset, local.GetCleanedOffset()) < r.cleanedOffset
 }
 
 func (r *Read) setResult(result *readResult) {
-	r.Err, r.Leader, r.appliedIndex = decodeError(result.Err), result.Leader, result.AppliedIndex
+	r.Err, r.Leader, r.AppliedIndex, r.cleanedOffset = decodeError(result.Err), result.Leader, result.AppliedIndex, result.CleanedOffset
 	r.Offsets, r.Aborted, r.WithheldBytes = result.getOffsets(), result.Aborted, result.WithheldBytes
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
 	if r.Err == nil && r.Reader != nil && r.generation != r.Leader.Term.GetGeneration() {

@@ -77,7 +77,9 @@ func (s *server) addHint(groupID identity.GroupID, observed replica.Leader, err 
 func (s *server) executeRead(request readRequest, done func([]readResult)) {
 	reads := make([]replica.Read, len(request.Queries))
 	for index, query := range request.Queries {
-		reads[index].GroupID = query.GroupID
+		if reads[index].GroupID = query.GroupID; query.FollowerID != 0 {
+			s.config.Host.ExpediteCommits(query.GroupID, query.FollowerID)
+		}
 	}
 	s.config.Host.ConfirmReads(reads, confirmTimeout, func() {
 		results := make([]readResult, len(reads))

@@ -16,7 +16,7 @@ func (r *Router) Watch(reads []Read, notify func()) (stop func()) {
 	for index := range reads {
 		if read := &reads[index]; read.Err == nil {
 			nodeID := read.destination.nodeID
-			groupsByNode[nodeID] = append(groupsByNode[nodeID], watchedGroup{read.GroupID, read.Leader, read.appliedIndex})
+			groupsByNode[nodeID] = append(groupsByNode[nodeID], watchedGroup{read.GroupID, read.Leader, read.AppliedIndex})
 		}
 	}
 	var stopFunctions []func()

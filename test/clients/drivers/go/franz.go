@@ -91,7 +91,7 @@ func consumeWithFranz(config connectionConfig) error {
 	reportRebalance := func(_ context.Context, _ *kgo.Client, partitions map[string][]int32) {
 		fmt.Println("rebalanced", partitions)
 	}
-	consumer, err := newFranzClient(config, "consumer", kgo.ConsumerGroup(config.topic),
+	consumer, err := newFranzClient(config, "consumer", kgo.ConsumerGroup(config.topic), kgo.Rack(os.Getenv("RACK")),
 		kgo.ConsumeTopics(strings.Split(os.Getenv("CONSUMED_TOPICS"), ",")...),
 		kgo.OnPartitionsAssigned(reportRebalance), kgo.OnPartitionsLost(reportRebalance))
 	if err != nil {

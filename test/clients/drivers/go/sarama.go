@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"sync"
 
 	"github.com/IBM/sarama"
@@ -14,6 +15,7 @@ import (
 func newSaramaConfig(config connectionConfig) *sarama.Config {
 	sarama.Logger = log.Default()
 	saramaConfig := sarama.NewConfig()
+	saramaConfig.RackID = os.Getenv("RACK")
 	if config.mechanism == "" {
 		return saramaConfig
 	}

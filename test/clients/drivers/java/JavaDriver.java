@@ -115,6 +115,7 @@ public final class JavaDriver implements ConsumerRebalanceListener {
   private static Properties getConsumerSettings() {
     var settings = getConnectionSettings();
     settings.put("group.id", TOPIC);
+    settings.put("client.rack", ENVIRONMENT.getOrDefault("RACK", ""));
     return settings;
   }
 

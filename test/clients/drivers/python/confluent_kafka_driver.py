@@ -85,7 +85,7 @@ def produce_records(settings: Settings) -> None:
 
 
 def consume_records() -> None:
-    consumer = Consumer(get_connection_settings() | {"group.id": os.environ["TOPIC"]})
+    consumer = Consumer(get_connection_settings() | {"group.id": os.environ["TOPIC"], "client.rack": os.environ.get("RACK", "")})
     consumer.subscribe(os.environ["CONSUMED_TOPICS"].split(","), on_assign=report_rebalance, on_revoke=report_rebalance)
     while True:
         message = consumer.poll()

@@ -1,0 +1,146 @@
+// Package zoneread lets consumers read from a replica in their own zone (KIP-392).
+//
+// A Redirector on the leader chooses the follower, and a Reader serves there. The leader still confirms each request
+// with a quorum and supplies the offsets, so it is linearizable. Only the records stay within the zone.
+//
+// Unless a method says otherwise it runs on the event loop.
+package zoneread
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/partition"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
+)
+
+const (
+	// applyTimeout is how long a read waits until this node has applied what the leader has confirmed.
+	applyTimeout = 50 * time.Millisecond
+	// lagInterval is how long the reads of a group do not wait after that has expired.
+	lagInterval = 250 * time.Millisecond
+)
+
+// Read is a linearizable read of one partition at this node's replica.
+type Read struct {
+	// Read has the leader's answer. The caller sets GroupID, Offset and IsCommittedOnly. If Err is nil and Reader is too,
+	// the replica cannot serve the read, and the caller needs the leader's batches.
+	forward.Read
+	// Local is for replica.Host.Watch. It is valid if Reader is set.
+	Local replica.Read
+}
+
+// GetOffsets returns the leader's offsets, and the replica's end once that has passed them. What a replica applies is
+// committed, so a long poll needs no new confirmation. Only the leader's start offset may refuse a position.
+// It needs Reader, and is safe for concurrent use.
+func (r *Read) GetOffsets() partition.Offsets {
+	local := r.Reader.GetOffsets()
+	if local.End <= r.Offsets.End {
+		return r.Offsets
+	}
+	local.Start = r.Offsets.Start
+	return local
+}
+
+// Reader serves the reads of one node.
+type Reader struct {
+	config *Config
+	// laggingUntil has the groups with a recent applyTimeout.
+	laggingUntil map[identity.GroupID]time.Time
+	pruneAt      time.Time
+}
+
+// operation is one call of Reader.Read, after the leaders have answered.
+type operation struct {
+	reader *Reader
+	// waiting are the reads whose replicas are behind.
+	waiting  []*Read
+	deadline time.Time
+	trigger  *sched.Trigger
+	watch    *replica.Watch
+	done     func()
+}
+
+// Read calls done when every element of reads, which is not empty, has its outcome.
+func (r *Reader) Read(reads []Read, done func()) {
+	queries := make([]forward.Read, len(reads))
+	for index := range reads {
+		queries[index].Query = reads[index].Query
+		queries[index].FollowerID = r.config.Cluster.GetNodeID()
+	}
+	r.config.ReadPartitions(queries, func() {
+		o := &operation{reader: r, deadline: r.config.Loop.Now().Add(applyTimeout), done: done}
+		for index := range reads {
+			if reads[index] = (Read{Read: queries[index]}); reads[index].Err == nil {
+				o.waiting = append(o.waiting, &reads[index])
+			}
+		}
+		o.checkReplicas()
+	})
+}
+
+func (o *operation) checkReplicas() {
+	r, now := o.reader, o.reader.config.Loop.Now()
+	if o.watch != nil {
+		o.watch.Stop()
+	}
+	o.waiting = slices.DeleteFunc(o.waiting, func(read *Read) bool {
+		if isBehind := r.attachReplica(read); !isBehind || now.Before(r.laggingUntil[read.GroupID]) {
+			return true
+		}
+		if sched.IsDue(o.deadline, now) {
+			r.recordLag(read.GroupID, now)
+			return true
+		}
+		return false
+	})
+	if len(o.waiting) == 0 {
+		if o.trigger != nil {
+			o.trigger.Stop()
+		}
+		o.done()
+		return
+	}
+	if o.trigger == nil {
+		o.trigger = sched.NewTrigger(r.config.Loop, o.checkReplicas)
+	}
+	watched := make([]replica.Read, len(o.waiting))
+	for index, read := range o.waiting {
+		watched[index] = read.Local
+	}
+	o.trigger.ScheduleAfter(o.deadline.Sub(now))
+	o.watch = r.config.Host.Watch(watched, o.trigger.Schedule)
+}
+
+// attachReplica sets read.Reader if the replica has the record at read.Offset, or all that the leader had applied.
+// Otherwise it reports whether further entries can change that.
+func (r *Reader) attachReplica(read *Read) (isBehind bool) {
+	status, _ := r.config.Host.GetStatus(read.GroupID)
+	local := partition.GetReader(status.Machine)
+	if local == nil || status.IsRecovering || status.IsSealed || status.Term.GetGeneration() != read.Leader.Term.GetGeneration() {
+		return false
+	}
+	read.Local = replica.Read{GroupID: read.GroupID, Leader: status.Leader, AppliedIndex: status.AppliedIndex}
+	offsets := local.GetOffsets()
+	if read.Offset < offsets.Start {
+		return false
+	}
+	hasRecord := read.Offset < offsets.GetLimit(read.IsCommittedOnly) && !read.LacksCompaction(local)
+	if !hasRecord && status.AppliedIndex < read.AppliedIndex {
+		return true
+	}
+	read.Reader = local
+	return false
+}
+
+func (r *Reader) recordLag(groupID identity.GroupID, now time.Time) {
+	if now.After(r.pruneAt) {
+		r.pruneAt = now.Add(lagInterval)
+		maps.DeleteFunc(r.laggingUntil, func(_ identity.GroupID, until time.Time) bool { return !now.Before(until) })
+	}
+	r.laggingUntil[groupID] = now.Add(lagInterval)
+}
