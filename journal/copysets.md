@@ -77,11 +77,38 @@ moves, and only moves that remove a link left 11 for 4,989. Pulling only replica
 
 It is not kept, because copies delay appends more than links do, and four tests of the cost of a rebuild fail with it. It should pay for topics whose history is in remote storage, where a move copies little.
 
+## Refills that collect one copyset
+
+[On 300 one-core machines](wide-setup.md), 20 rebuilds and the return of a tenth raised the packets by 46%, and the nodes' own p99.9 of the steady state from 48 to 114 ms. So links do delay appends.
+
+Restoration copied more for two reasons. Nodes pulled replicas while the drained node's successor was still missing. And a new node that had taken two or three replicas of a copyset found no move that
+raised the shared groups, and fell back to the fullest donor. But a refill has to copy something, so it need not gain with each move. It now chooses a copyset with scattered replicas, and takes all of them.
+Each move also evens the counts, so convergence needs no new measure.
+
+`BenchmarkMesh`, one run each. A cell has the mean peers, and the copies over the replicas of the leaving and joining nodes. New clusters have 2 to 5 peers.
+
+| 300 nodes, 3,000 x 3 | 60 rebuilds, each refilled first | 60 that overlap | Three times a tenth |
+| --- | --- | --- | --- |
+| Before | 10; 1.00 | 9; 0.82 | 20; 0.97 |
+| Restoration | 2; 1.47 | 3; 1.09 | 6; 2.26 |
+| A refill collects one copyset | 2; 1.00 | 4; 0.84 | 8; 1.08 |
+| That, and any node below its share completes its own | 2; 1.01 | 2; 0.88 | 7; 1.09 |
+| That of the third row, also from a donor with one replica more | 2; 1.00 | 3; 0.81 | 7; 1.07 |
+| **That of the third row, only from donors within the tolerance of the fullest** | 2; 1.00 | 3; 0.80 | 9; 1.02 |
+
+| Before; now | 60 rebuilds | 60 that overlap | Three times a tenth |
+| --- | --- | --- | --- |
+| 120 nodes, 400 x 5 | 19; 5 | 18; 10 | 19; 13 |
+| 60 nodes in one zone, 600 x 3 | 16; 9 | 6; 5 | 14; 10 |
+| 30 nodes, 3,000 x 3, 30 rebuilds | 15; 11 | 15; 15 | 15; 9 |
+
+The third row failed the test that consecutive rebuilds copy each replica once, by 9%: its donors fell so far that they received from others. The fourth would move replicas in a cluster that nobody has changed.
+The mesh still widens when two nodes of one copyset are away together, and when a node that has begun one copyset becomes the successor of another.
+
 ## Choice
 
 Copysets stay. Their cost is a drain that takes 1.4 to 9 times as long at an equal copy rate per node. The refill that follows is limited by
-its one receiver under any placement, and takes at least three times as long again. Consolidation would copy up to a quarter more to save 11 links, and
-copies delay appends more than heartbeats do.
+its one receiver under any placement, and takes at least three times as long again. Consolidation and restoration copy more, so only refills restore copysets.
 
 ## The leader of a hot partition
 

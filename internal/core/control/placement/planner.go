@@ -28,6 +28,7 @@ func PlanChanges(input Input) Plan {
 	replicas.spreadZones()
 	// Balancing before a backlog has its targets would fill the same nodes twice.
 	if !builder.hasBacklog {
+		replicas.restoreCopysets()
 		replicas.balanceReplicaCounts()
 		replicas.balanceTopics()
 	}
