@@ -21,6 +21,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
+	"github.com/churnlog/churnlog/internal/platform/hugepage"
 	"github.com/churnlog/churnlog/internal/platform/logging"
 	"github.com/churnlog/churnlog/internal/platform/osfs"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
@@ -194,6 +195,7 @@ func (n *node) serveClients(ctx context.Context) error {
 	}
 	defer n.loops.Close()
 	n.loops.FollowLoad(n.peerLoops)
+	defer hugepage.CollapseWhileBusy(n.loops.HasActiveWorkers)()
 	n.kafka = n.newKafkaServer()
 	stopTelemetry := n.startTelemetry()
 	defer stopTelemetry()
