@@ -141,6 +141,8 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [120 machines](120-machines.md)
 - [The main job on 120 machines, after the I/O loops and the model of load](brief-setup-after-the-io-loops.md)
 - [The main job on 120 machines, beside Kafka and the third release](brief-setup-beside-kafka.md)
+- [The dense load on many machines](dense-setup.md)
+- [The main job on up to 1,000 machines](wide-setup.md)
 - [Running Apache Kafka beside churnlog](kafka-comparison.md)
 - [A saturated node beside Kafka, and why large batches are still written twice](node-beside-kafka.md)
 - [Comparing with Dragonboat and NATS JetStream](peers.md)

@@ -8,3 +8,28 @@ The load is 1 GB/s from 9,000 default producers to 50,000 partitions, read three
 2. How long do a drain and a refill take under that load, and what do they cost the appends?
 
 Twelve servers with two fifths of the load have the same work per node, and are the smallest cluster that answers them. Thirty follow once the bottleneck is known.
+
+## The first run on 12 machines
+
+abf7381 on 12 servers and 10 clients of eight cores, with TLS, no injected delay and a least round trip of 2 ms. 800 topics, 20,000 partitions x 3, 3,600 producers and 400 groups, with two minutes of retention.
+The full load of these servers is 400,000 appends/s. Each rate had 15 s of warm-up and 30 s of measurement, once. All 41.8 million records were checked, and no send failed.
+
+| Appends/s | Acknowledged/s | p50 / p99 / p99.9, ms | Cores of the node; of its machine | Consensus loop busy, median % | Steal, mean and highest % |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | 50,300 | 37 / 342 / 1,253 | 2.2; 3.3 | 63 | 15; 29 |
+| 100,000 | 100,300 | 47 / 545 / 1,425 | 2.7; 4.1 | 77 | 9; 57 |
+| 200,000 | 197,400 | 268 / 2,834 / 6,160 | 3.0; 4.5 | 90 | 13; 38 |
+| 400,000 | 342,500 | 5,472 / 29,622 / 37,487 | 3.2; 4.7 | 78 | 14; 29 |
+
+At 100,000/s a drain of 3.2 GB took 27 s, and the cluster was balanced 50 s after the successor had joined. The machines' network tunnels take 1.1 cores.
+
+| Finding | Evidence |
+| --- | --- |
+| The consensus loop waits for memory | 27 µs per applied entry, three to four times the figure of one machine. Prefetch instructions alone had 15% of its samples. The heap had 4 KiB pages under nested paging. |
+| Reads cost as much as appends | A Fetch names about 12 partitions. Confirming them was a third of the loop, and finding their topics an eighth of the I/O loops. |
+| Our own handovers made the tail | Nodes with 1,667 leaders made up to 17,000 transfers in six minutes, of which 1,000 followed stalls. One ran beside 60 to 100% of the slowest appends. |
+| Overload fed itself | At 400,000/s followers fell out of the log, and nodes sent twice the necessary bytes. |
+
+## The second run
+
+Do parallel lanes, huge pages and reads on the I/O loops lower the cost on these machines, whose memory latency one machine does not have? The same setup answers that.
