@@ -83,6 +83,7 @@ func newBloatCommand() *cobra.Command {
 	flags.IntVar(&config.EventCount, "events", config.EventCount, "number of node removals and additions, and of changes of one group")
 	flags.BoolVar(&config.ChurnsNodes, "node-churn", config.ChurnsNodes, "remove and add nodes")
 	flags.BoolVar(&config.ChangesGroup, "group-changes", config.ChangesGroup, "add and remove replicas of one group")
+	flags.BoolVar(&config.UsesFeatures, "features", config.UsesFeatures, "use TLS, ACLs, transactions, a consumer group, compaction and remote storage")
 	flags.DurationVar(&config.TimeLimit, "time-limit", 0, "end at the first sample after this time (default none)")
 	flags.IntVar(&config.BaselineEventCount, "baseline", config.BaselineEventCount, "number of events before the first sample")
 	flags.IntVar(&config.SampleCount, "samples", config.SampleCount, "number of samples after the first")

@@ -29,6 +29,8 @@ type BloatConfig struct {
 	// number of membership changes of one group if ChangesGroup.
 	EventCount                int
 	ChurnsNodes, ChangesGroup bool
+	// UsesFeatures secures the cluster, and adds a load with ACLs, transactions, a consumer group, compaction and remote storage.
+	UsesFeatures bool
 	// TimeLimit, unless 0, ends the run at the first sample after it.
 	TimeLimit time.Duration
 	// BaselineEventCount is the number of events before the first sample.
@@ -46,7 +48,7 @@ type BloatConfig struct {
 // DefaultBloatConfig returns the full-size run.
 func DefaultBloatConfig() BloatConfig {
 	return BloatConfig{
-		EventCount: 10_000, ChurnsNodes: true, ChangesGroup: true,
+		EventCount: 10_000, ChurnsNodes: true, ChangesGroup: true, UsesFeatures: true,
 		BaselineEventCount: 100, SampleCount: 10, SettleTime: 15 * time.Second, RestartCount: 101,
 	}
 }
@@ -96,6 +98,7 @@ func RunBloat(ctx context.Context, config BloatConfig) (BloatReport, error) {
 	if err := config.Validate(); err != nil {
 		return report, err
 	}
+	config.isSecured = config.UsesFeatures
 	err := runOnTestbed(ctx, config.Environment, observedNodeCount+churnedNodeCount, &report.Result, func(ctx context.Context, t *testbed) error {
 		nodes := t.cluster.Nodes
 		run := bloatRun{
@@ -113,6 +116,11 @@ func (r *bloatRun) collectSamples(ctx context.Context) error {
 	}
 	if err := r.startLoad(ctx, resizedTopicName, 1, bloatReplicaCount); err != nil {
 		return err
+	}
+	if r.config.UsesFeatures {
+		if err := r.startTenant(ctx); err != nil {
+			return err
+		}
 	}
 	var samples []sample
 	startTime := time.Now()
@@ -164,7 +172,7 @@ func (r *bloatRun) runEvents(ctx context.Context, eventCount int) error {
 		return nil
 	}
 	// During node churn, each change would wait for the group's other moves.
-	client := admin.NewClient(admin.ClientConfig{Addresses: []string{r.observedNodes[0].AdminAddress}})
+	client := admin.NewClient(admin.ClientConfig{Addresses: []string{r.observedNodes[0].AdminAddress}, Credentials: r.cluster.Credentials})
 	defer client.Close()
 	for index := range eventCount {
 		if err := resizeGroup(ctx, client, resizedTopicName, bloatReplicaCount+1-index%2); err != nil {

@@ -40,6 +40,15 @@ type load struct {
 	err    error
 }
 
+func (l *load) isStopped() bool {
+	select {
+	case <-l.stop:
+		return true
+	default:
+		return false
+	}
+}
+
 // startLoad creates a topic, and appends to it and reads it until checkRecords.
 func (t *testbed) startLoad(ctx context.Context, topic string, partitionCount, replicaCount int) error {
 	err := runStep(ctx, func(ctx context.Context) error {
@@ -54,7 +63,7 @@ func (t *testbed) startLoad(ctx context.Context, topic string, partitionCount, r
 	l, started := &load{stop: make(chan struct{}), finished: make(chan struct{})}, make(chan struct{})
 	reportStart := sync.OnceFunc(func() { close(started) })
 	config := bench.DefaultConfig()
-	config.Brokers, config.Topic = t.cluster.ListKafkaAddresses(), topic
+	config.Brokers, config.Credentials, config.Topic = t.cluster.ListKafkaAddresses(), t.cluster.Credentials, topic
 	config.RecordsPerSecond, config.ValueBytes = min(loadRecordsPerSecond, maxPartitionRecordRate*partitionCount), loadValueBytes
 	config.ProducerCount, config.ReaderCount = 1, 1
 	config.WarmUp, config.Duration, config.Stop, config.Timeout = 0, 0, l.stop, stepTimeout

@@ -155,12 +155,18 @@ func (s sample) addMetrics(ctx context.Context, node *devcluster.Node) error {
 func fetchPage(ctx context.Context, node *devcluster.Node, path string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+path, nil)
+	url, client, credentials := "http://"+node.AdminAddress+path, http.DefaultClient, node.GetCredentials()
+	if credentials != nil {
+		url, client = "https://"+node.AdminAddress+path, &http.Client{Transport: &http.Transport{DialTLSContext: credentials.DialTLS}}
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return "", err
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	if request.Close = true; credentials != nil {
+		credentials.SetAuthorization(request)
+	}
+	response, err := client.Do(request)
 	if err != nil {
 		return "", err
 	}

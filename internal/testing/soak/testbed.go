@@ -13,11 +13,13 @@ import (
 	"io"
 	"log"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/testing/poll"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
@@ -39,6 +41,8 @@ type Environment struct {
 	BasePort int
 	// Progress receives one line per step.
 	Progress io.Writer
+
+	isSecured bool
 }
 
 // Result is the part that all reports share.
@@ -70,14 +74,21 @@ func runOnTestbed(ctx context.Context, environment Environment, nodeCount int, r
 	}
 	t := &testbed{logger: log.New(environment.Progress, "", log.Ltime)}
 	t.logger.Printf("starting %d nodes in %s", nodeCount, directory)
+	secretFile := ""
+	if environment.isSecured {
+		secretFile = filepath.Join(directory, "secret")
+		if err := os.WriteFile(secretFile, auth.GenerateSecrets().Encode(), 0o600); err != nil {
+			return err
+		}
+	}
 	t.cluster, err = devcluster.New(devcluster.Config{
 		BinaryPath: environment.BinaryPath, Directory: directory, NodeCount: nodeCount, BasePort: environment.BasePort,
-		ServeArguments: []string{"--removal-grace", "0s"},
+		ServeArguments: []string{"--removal-grace", "0s"}, SecretFile: secretFile,
 	})
 	if err != nil {
 		return err
 	}
-	t.admin = admin.NewClient(admin.ClientConfig{Addresses: t.cluster.ListAdminAddresses()})
+	t.admin = t.cluster.NewAdminClient()
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/tool/ports"
 )
 
@@ -92,6 +93,9 @@ func (n *Node) listArguments() []string {
 	}
 	return slices.Concat(arguments, n.cluster.config.ServeArguments, n.ServeArguments)
 }
+
+// GetCredentials returns Cluster.Credentials.
+func (n *Node) GetCredentials() *auth.Credentials { return n.cluster.Credentials }
 
 func (n *Node) getAdvertisedPeerAddress() string { return cmp.Or(n.PeerProxyAddress, n.PeerAddress) }
 
