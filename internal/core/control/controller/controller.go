@@ -102,6 +102,8 @@ type Controller struct {
 	isCreatingCoordinators bool
 	// isCheckingRemoval holds from the check of a removal until its command is applied.
 	isCheckingRemoval bool
+	// waitingRemovals start again afterwards. Each belongs to a pending request, which bounds them.
+	waitingRemovals   []func()
 	maintenanceExpiry *sched.Trigger
 
 	// Only tasks of the WorkQueue use placer, which is nil while no topic is being created.

@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
 func TestNewControllerLeaderMovesNothingToAFullDisk(t *testing.T) {
@@ -75,4 +76,17 @@ func TestNodeThatCannotWriteAtALowUsageIsNamedAndGetsNoReplica(t *testing.T) {
 	topic := f.CreateTopic("shipments", 6, metadata.TopicSettings{ReplicaCount: 3})
 	require.False(t, slices.ContainsFunc(slices.Collect(f.GetView().GroupsOnNode(6)), func(group metadata.Group) bool { return group.TopicID == topic.ID }))
 	require.Contains(t, f.getNodeStatus(6).Problems, controller.ProblemDiskFull)
+}
+
+func TestConcurrentRemovalsWaitForEachOthersChecks(t *testing.T) {
+	f := newFixture(t, 1, layout{nodeCount: 9, partitionCount: 9, replicaCount: 3})
+	leader, answerCount := f.getController(), 0
+	others := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *coretest.Node) bool { return node == leader })
+	for _, node := range others[4:] {
+		leader.Agent.Submit(newCheckedRemoval(node.Agent.GetNodeID()), func(_ *metadata.View, err error) {
+			require.NoError(t, err)
+			answerCount++
+		})
+	}
+	f.WaitUntil("all removals are answered", func() bool { return answerCount == 4 })
 }

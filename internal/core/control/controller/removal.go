@@ -23,13 +23,17 @@ func (c *Controller) removeNode(request RemoveNode, propose proposer, done func(
 		return
 	}
 	if c.isCheckingRemoval {
-		done(fmt.Errorf("remove node %q: %w: another removal is being checked", node.Name, errcode.ErrUnavailable))
+		c.waitingRemovals = append(c.waitingRemovals, func() { c.runConfirmed(done, func() { c.removeNode(request, propose, done) }) })
 		return
 	}
 	c.isCheckingRemoval = true
 	finish := func(err error) {
-		c.isCheckingRemoval = false
+		waiting := c.waitingRemovals
+		c.isCheckingRemoval, c.waitingRemovals = false, nil
 		done(err)
+		for _, startAgain := range waiting {
+			startAgain()
+		}
 	}
 	isLive := c.members[node.ID].isLive
 	c.checkCapacityWithout(node, removal, func(err error) {
