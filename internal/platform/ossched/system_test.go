@@ -1,8 +1,10 @@
 package ossched_test
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -112,5 +114,22 @@ func TestAwaitReturnsCauseOfContextAndLateOutcomeDoesNotBlockQueue(t *testing.T)
 		require.Zero(t, actual)
 		require.ErrorIs(t, err, io.EOF)
 		<-finished
+	})
+}
+
+func TestIdleQueueEndsItsGoroutineAndStartsAnother(t *testing.T) {
+	runWithQueue(t, func(t *testing.T, queue sched.Queue) {
+		countWorkers := func() int {
+			stacks := make([]byte, 1<<20)
+			return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(".takeTasks("))
+		}
+		for expectedCount, runCount := 1, 0; expectedCount <= 2; expectedCount++ {
+			queue.Post(func() { runCount++ })
+			synctest.Wait()
+			require.Equal(t, expectedCount, runCount)
+			require.Equal(t, 1, countWorkers())
+			time.Sleep(time.Minute)
+			require.Zero(t, countWorkers())
+		}
 	})
 }
