@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -77,13 +78,22 @@ func (h *Host) advanceReconciliation(now time.Time) time.Time {
 
 // applyAssignments merges the two lists, and touches only the replicas whose assignment differs.
 func (h *Host) applyAssignments(targets []*Assignment, maxChangeCount int, now time.Time) (isComplete bool) {
-	previous, next := h.replicaList, replicaList{h.spareList.sortedReplicas[:0], h.spareList.assignments[:0]}
+	// The first keptCount replicas keep their indexes. next replaces the others, so a new topic or an update copies nothing.
+	previous, next, keptCount := h.replicaList, replicaList{h.spareList.sortedReplicas[:0], h.spareList.assignments[:0]}, 0
+	keepReplicas := func(count int) {
+		if len(next.assignments) == 0 && keptCount+len(previous.assignments) == len(h.assignments) {
+			keptCount += count
+			previous.dropPrefix(count)
+		} else {
+			next.takePrefix(&previous, count)
+		}
+	}
 	for changeCount := 0; ; {
 		equalCount := 0
 		for equalCount < min(len(targets), len(previous.assignments)) && targets[equalCount] == previous.assignments[equalCount] {
 			equalCount++
 		}
-		next.takePrefix(&previous, equalCount)
+		keepReplicas(equalCount)
 		targets = targets[equalCount:]
 		if isComplete = len(targets)+len(previous.assignments) == 0; isComplete || changeCount >= maxChangeCount {
 			break
@@ -97,8 +107,8 @@ func (h *Host) applyAssignments(targets []*Assignment, maxChangeCount int, now t
 			} else {
 				changeCount--
 			}
-			next.appendReplica(previous.sortedReplicas[0], targets[0])
-			previous.dropPrefix(1)
+			previous.assignments[0] = targets[0]
+			keepReplicas(1)
 			targets = targets[1:]
 		case hasPrevious && (len(targets) == 0 || previous.assignments[0].GroupID <= targets[0].GroupID):
 			previous.sortedReplicas[0].delete()
@@ -110,8 +120,10 @@ func (h *Host) applyAssignments(targets []*Assignment, maxChangeCount int, now t
 			targets = targets[1:]
 		}
 	}
-	next.takePrefix(&previous, len(previous.assignments))
-	h.replicaList, h.spareList = next, h.replicaList
+	keepReplicas(len(previous.assignments))
+	h.sortedReplicas = slices.Replace(h.sortedReplicas, keptCount, len(h.sortedReplicas), next.sortedReplicas...)
+	h.assignments = slices.Replace(h.assignments, keptCount, len(h.assignments), next.assignments...)
+	h.spareList = next
 	clear(h.spareList.sortedReplicas)
 	clear(h.spareList.assignments)
 	return isComplete
