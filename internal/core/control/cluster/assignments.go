@@ -51,9 +51,10 @@ func (s assignmentSet) advance(view *metadata.View, nodeID identity.NodeID) assi
 	return next
 }
 
-// listChanges always includes the controller group, whose assignment also depends on the version of the view.
+// listChanges omits the groups of other nodes. It always includes the controller group, whose assignment also depends on the version of the view.
 func (s assignmentSet) listChanges(view *metadata.View, nodeID identity.NodeID) (groupIDs []identity.GroupID, isKnown bool) {
 	groupIDs, isKnown = view.ListChangedGroups(s.view)
+	groupIDs = slices.DeleteFunc(groupIDs, func(id identity.GroupID) bool { return !view.HasReplica(nodeID, id) && !s.view.HasReplica(nodeID, id) })
 	return slices.Compact(slices.Insert(groupIDs, 0, identity.ControllerGroupID)), isKnown && nodeID == s.nodeID
 }
 
@@ -87,7 +88,7 @@ func (s assignmentSet) countMembers(group metadata.Group, increment int) {
 // hasRetiredReplica reports whether view, which is not older than s.view, has retired one of the replicas of s.
 func (s assignmentSet) hasRetiredReplica(view *metadata.View) bool {
 	isRetired := func(assignment *replica.Assignment) bool { return view.IsReplicaRetired(assignment.ReplicaID) }
-	groupIDs, isKnown := view.ListChangedGroups(s.view)
+	groupIDs, isKnown := s.listChanges(view, s.nodeID)
 	if !isKnown {
 		return slices.ContainsFunc(s.assignments, isRetired)
 	}

@@ -30,7 +30,8 @@ type reconciler struct {
 	reconciliation *sched.Trigger
 	save           *sched.Trigger
 
-	durableView        *metadata.View // nil until one is loaded or saved
+	durableView *metadata.View // nil until one is loaded or saved
+	// durableAssignments has the replicas of durableView. It follows later views while those are the same.
 	durableAssignments assignmentSet
 	isSaving           bool
 	isSaveUrgent       bool                   // more than rows of groups has changed since the last save
@@ -97,6 +98,8 @@ func (r *reconciler) handleViewChange(delta *metadata.Delta) {
 	r.scheduleSave()
 	if delta == nil || !r.agent.IsReady() || r.isAffectedBy(delta) {
 		r.reconciliation.Schedule()
+	} else if set := &r.durableAssignments; set.view != nil && set.view.Version+1 == delta.Version && set.view.Version >= r.assignedVersion {
+		set.view = r.agent.GetView()
 	}
 }
 
@@ -129,7 +132,8 @@ func (r *reconciler) isAssigned(groupID identity.GroupID) bool {
 func (r *reconciler) reconcile() {
 	view := r.agent.GetView()
 	if nodeID := r.agent.GetNodeID(); r.durableView != nil && r.durableView.History == view.History && r.durableAssignments.restartsLike(view, nodeID) {
-		r.assignReplicas(r.durableAssignments.advance(view, nodeID))
+		r.durableAssignments = r.durableAssignments.advance(view, nodeID)
+		r.assignReplicas(r.durableAssignments)
 	} else {
 		r.saveView()
 	}
@@ -145,8 +149,9 @@ func (r *reconciler) saveView() {
 	if r.durableAssignments.hasRetiredReplica(view) {
 		a.config.Store.UpdateIdentity(func(stored *storage.Identity) { stored.DeletionView = view.GetPosition() }, func() {})
 	}
+	previous := r.durableAssignments
 	a.viewStorage.saveView(func() {
-		r.isSaving = false
+		r.isSaving, r.durableAssignments = false, previous // which may have passed view
 		r.adoptDurableView(view)
 		if a.GetView() != view && !r.isRecoveringView && !r.keepsCopiedView() {
 			r.scheduleSave()

@@ -199,6 +199,12 @@ func (v *View) iterateGroupsOfNode(index table[nodeGroupKey, struct{}], id ident
 	}
 }
 
+// HasReplica reports whether a group has a member on a node.
+func (v *View) HasReplica(nodeID identity.NodeID, groupID identity.GroupID) bool {
+	_, exists := v.groupsByNode.get(nodeGroupKey{nodeID, groupID})
+	return exists
+}
+
 // MovesOnNode yields, by ID, the groups whose open move adds a replica to a node or removes one from it.
 func (v *View) MovesOnNode(id identity.NodeID) iter.Seq[Group] {
 	return v.iterateGroupsOfNode(v.movesByNode, id)
