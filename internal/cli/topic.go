@@ -211,6 +211,7 @@ func addTopicSettingsFlags(flags *pflag.FlagSet) *topicSettingsFlags {
 	flags.Var(newDurationValue(&f.values.RetentionTime), "retention-time", "how long a record is kept after its append; 0 is unlimited")
 	flags.Var(newSizeValue(&f.values.RetentionBytes), "retention-bytes", "size that each partition keeps; 0 is unlimited")
 	flags.Var(newSizeValue(&f.values.MaxBatchBytes), "max-batch-bytes", "size of the largest record batch that the topic accepts")
+	flags.StringVar(&f.values.LeaderZone, "leader-zone", "", "zone whose replicas should lead the partitions; empty for any")
 	f.remote.addFlags(flags)
 	f.cleanup.addFlags(flags)
 	return f
@@ -235,6 +236,7 @@ func (f *topicSettingsFlags) getSettings() (settings admin.TopicSettings, err er
 		settings.MaxBatchBytes = &f.values.MaxBatchBytes
 		err = cmp.Or(err, checkCount("max-batch-bytes", f.values.MaxBatchBytes, metadata.MaxBatchBytesLimit))
 	}
+	settings.LeaderZone = getIfChanged(f.flags, "leader-zone", &f.values.LeaderZone)
 	remote, remoteErr := f.remote.getSettings(f.flags)
 	cleanup, cleanupErr := f.cleanup.getSettings(f.flags)
 	settings.RemoteTopicSettings, settings.CleanupSettings = remote, cleanup
@@ -258,7 +260,21 @@ func formatTopics(topics ...admin.Topic) string {
 			formatSize(topic.MaxBatchBytes),
 		})
 	}
-	return formatTable(rows) + formatCompactedTopics(topics) + formatRemoteTopics(topics)
+	return formatTable(rows) + formatCompactedTopics(topics) + formatRemoteTopics(topics) + formatLeaderZones(topics)
+}
+
+// formatLeaderZones returns a further table for those of topics that have a leader zone, or "".
+func formatLeaderZones(topics []admin.Topic) string {
+	rows := [][]any{{"TOPIC", "LEADER-ZONE"}}
+	for _, topic := range topics {
+		if topic.LeaderZone != "" {
+			rows = append(rows, []any{topic.Name, topic.LeaderZone})
+		}
+	}
+	if len(rows) == 1 {
+		return ""
+	}
+	return "\n" + formatTable(rows)
 }
 
 func formatRetention[T ~int64](limit T, format func(T) string) string {

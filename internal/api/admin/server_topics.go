@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -76,6 +77,9 @@ func (s *server) createTopic(request *http.Request) (Topic, error) {
 		return Topic{}, err
 	}
 	overrides := &cleanup
+	if overrides.LeaderZone, err = s.parseLeaderZone(request.Context(), body.LeaderZone); err != nil {
+		return Topic{}, err
+	}
 	overrides.RetentionTime, overrides.RetentionBytes, overrides.Remote = retentionTime, body.RetentionBytes, remote
 	// In these, 0 selects the default too.
 	overrides.PartitionCount, overrides.ReplicaCount = omitZero(&body.PartitionCount), omitZero(body.ReplicaCount)
@@ -107,6 +111,10 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
+	leaderZone, err := s.parseLeaderZone(request.Context(), body.LeaderZone)
+	if err != nil {
+		return Topic{}, err
+	}
 	_, topic, err := s.selectChangedTopic(request)
 	if err != nil {
 		return Topic{}, err
@@ -121,7 +129,20 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 		Remote:         remote,
 		Compaction:     cleanup.Compaction,
 		SegmentBytes:   cleanup.SegmentBytes,
+		LeaderZone:     leaderZone,
 	}})
+}
+
+// parseLeaderZone returns nil for nil.
+func (s *server) parseLeaderZone(ctx context.Context, text *string) (zone *string, err error) {
+	if text != nil {
+		var view *metadata.View
+		if view, err = s.syncView(ctx); err == nil {
+			zone = new(strings.TrimSpace(*text))
+			err = view.ValidateLeaderZone(*zone, "")
+		}
+	}
+	return zone, err
 }
 
 func (s *server) deleteTopic(request *http.Request) (Topic, error) {
@@ -194,6 +215,7 @@ func describeTopic(view *metadata.View, topic metadata.Topic) Topic {
 		RetentionMillis: topic.Settings.RetentionTime.Milliseconds(),
 		RetentionBytes:  topic.Settings.RetentionBytes,
 		MaxBatchBytes:   topic.Settings.MaxBatchBytes,
+		LeaderZone:      topic.Settings.LeaderZone,
 
 		CleanupSettings:     describeCleanupSettings(topic.Settings),
 		RemoteTopicSettings: describeRemoteSettings(topic.Settings.Remote),

@@ -108,6 +108,7 @@ type Topic struct {
 	RetentionMillis int64  `json:"retention_ms"`
 	RetentionBytes  int64  `json:"retention_bytes"`
 	MaxBatchBytes   int    `json:"max_batch_bytes"`
+	LeaderZone      string `json:"leader_zone,omitempty"`
 	CleanupSettings
 	RemoteTopicSettings
 	// Partitions is set only by GET /v1/topics/{name}.
@@ -146,6 +147,8 @@ type TopicSettings struct {
 	RetentionMillis *int64 `json:"retention_ms,omitempty"`
 	RetentionBytes  *int64 `json:"retention_bytes,omitempty"`
 	MaxBatchBytes   *int   `json:"max_batch_bytes,omitempty"`
+	// LeaderZone is the zone that should have the leaders, or empty for none.
+	LeaderZone *string `json:"leader_zone,omitempty"`
 	CleanupSettings
 	RemoteTopicSettings
 }

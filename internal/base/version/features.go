@@ -67,6 +67,7 @@ var (
 	Compaction          = Feature{"a compacted topic", V4}
 	GrowingTopics       = Feature{"a replica count that follows the number of nodes", V4}
 	IdleProducers       = Feature{"the demotion of an idle producer", V4}
+	LeaderZones         = Feature{"a leader zone", V4}
 	RefillDelay         = Feature{"the setting refill-delay", V4}
 	ReleasedBrokerIDs   = Feature{"a broker ID that stays with its address", V4}
 	RemoteStorage       = Feature{"remote storage", V4}

@@ -89,6 +89,8 @@ type TopicSettings struct {
 	// SegmentBytes is Kafka's segment.bytes, or 0. It needs version.SegmentBytes.
 	SegmentBytes int64          `cbor:"71,keyasint,omitempty"`
 	Records      RecordSettings `cbor:"120,keyasint,omitzero"`
+	// LeaderZone, unless empty, is where placement prefers the leaders. It needs version.LeaderZones.
+	LeaderZone string `cbor:"108,keyasint,omitempty"`
 }
 
 // GetQuorumSize returns the number of replicas that have an acknowledged record.

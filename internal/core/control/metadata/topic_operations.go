@@ -102,6 +102,7 @@ type AlterTopic struct {
 	Compaction    CompactionChange    `cbor:"70,keyasint,omitzero"`
 	SegmentBytes  *int64              `cbor:"71,keyasint,omitempty"`
 	Assignments   []Assignment        `cbor:"101,keyasint,omitempty"`
+	LeaderZone    *string             `cbor:"108,keyasint,omitempty"`
 	Records       RecordChange        `cbor:"120,keyasint,omitzero"`
 }
 
@@ -117,6 +118,7 @@ func (o *AlterTopic) MergeSettings(current TopicSettings) TopicSettings {
 		Remote:         o.Remote.MergeInto(current.Remote),
 		Compaction:     o.Compaction.MergeInto(current.Compaction),
 		SegmentBytes:   dereferenceOr(o.SegmentBytes, current.SegmentBytes),
+		LeaderZone:     dereferenceOr(o.LeaderZone, current.LeaderZone),
 		Records:        o.Records.MergeInto(current.Records),
 	}
 }
@@ -135,6 +137,7 @@ func (v *View) ValidateAlteration(alteration *AlterTopic) (settings TopicSetting
 		v.validatePartitionCount(partitionCount, len(topic.Groups)),
 		v.validateSettings(settings, topic.Settings.ReplicaCount),
 		v.validateRemoteSettings(settings, topic.Settings.Remote),
+		v.ValidateLeaderZone(settings.LeaderZone, topic.Settings.LeaderZone),
 		v.validateMinQuorumSize(topic, settings.MinQuorumSize),
 		v.ValidateAssignments(topic, alteration.Assignments, partitionCount, settings.ReplicaCount))
 }

@@ -126,7 +126,8 @@ func (v *View) ValidateNewTopic(name string, partitionCount int, settings TopicS
 	} else if exists {
 		return fmt.Errorf("create topic %q: %w", name, ErrTopicExists)
 	}
-	return cmp.Or(v.validatePartitionCount(partitionCount, 0), v.validateSettings(settings, 0), v.validateRemoteSettings(settings, RemoteSettings{}))
+	return cmp.Or(v.validatePartitionCount(partitionCount, 0), v.validateSettings(settings, 0), v.validateRemoteSettings(settings, RemoteSettings{}),
+		v.ValidateLeaderZone(settings.LeaderZone, ""))
 }
 
 func (v *View) validatePartitionCount(count, currentCount int) error {

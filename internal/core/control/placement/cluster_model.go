@@ -90,7 +90,7 @@ func (p *clusterModel) loadNodes(getStatus func(identity.NodeID) NodeStatus) {
 	zonesByName := map[string]*zone{}
 	for row := range p.view.Nodes() {
 		if zonesByName[row.Zone] == nil {
-			zonesByName[row.Zone] = &zone{}
+			zonesByName[row.Zone] = &zone{name: row.Zone}
 			p.zones = append(p.zones, zonesByName[row.Zone])
 		}
 		nodes = append(nodes, node{
@@ -142,7 +142,7 @@ func (p *clusterModel) loadGroups(getLoad func(identity.GroupID) GroupLoad) {
 		}
 		groups = append(groups, group{
 			topic: t, isInternal: topicRow.IsInternal(), targetVoterCount: t.replicaCount, GroupLoad: getLoad(row.ID), row: row,
-			hasRemoteStorage: topicRow.Settings.Remote.IsEnabled,
+			hasRemoteStorage: topicRow.Settings.Remote.IsEnabled, leaderZone: topicRow.Settings.LeaderZone,
 		})
 		g := &groups[len(groups)-1]
 		if g.isInternal {

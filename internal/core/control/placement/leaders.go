@@ -17,7 +17,7 @@ func (p leaderPlanner) chooseLeader(g *group) *node {
 	for _, n := range g.members {
 		if g.canBeLedBy(n) {
 			choice.offerCandidate(n, rank{
-				penalizeIf(n.lacksStoreOf(g)), penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()),
+				penalizeIf(n.lacksStoreOf(g)), penalizeIf(!n.canLeadWell(g)), penalizeIf(n.isBusy()), penalizeIf(g.isOutsideLeaderZone(n)),
 				penalizeIf(!p.traffic.acceptsLeadership(n, g)), penalizeIf(g.isWarm) * int64(n.warmLeaderCount),
 				int64(g.topic.countLeaders(n)), int64(n.leaderCount), int64(n.leaderLoad),
 			})
@@ -27,7 +27,8 @@ func (p leaderPlanner) chooseLeader(g *group) *node {
 }
 
 // evacuateLeaders takes leadership off the replicas that are going away, whether or
-// not their moves have started, off nodes in maintenance and off those that lack a store. A node that is only restarting stays preferred.
+// not their moves have started, off nodes in maintenance, off those that lack a store, and into the topics' leader zones.
+// A node that is only restarting stays preferred.
 func (p leaderPlanner) evacuateLeaders() {
 	for _, g := range p.groups {
 		isVacant := g.isTransferable && (g.leader.isLeaving || g.leader.isInMaintenance || !g.hasMember(g.leader))
@@ -41,6 +42,18 @@ func (p leaderPlanner) evacuateLeaders() {
 			}
 		} else if g.isTransferable && g.leader.lacksStoreOf(g) && !g.row.IsLeaderPinned {
 			if leader := p.chooseLeader(g); leader != nil && !leader.lacksStoreOf(g) {
+				g.setLeader(leader)
+			}
+		}
+	}
+	p.moveLeadersIntoZones()
+}
+
+// moveLeadersIntoZones applies the topics' leader zones. No optional change takes a leadership out of its zone again.
+func (p leaderPlanner) moveLeadersIntoZones() {
+	for _, g := range p.groups {
+		if g.leaderZone != "" && canRebalanceLeader(g) && g.isOutsideLeaderZone(g.leader) {
+			if leader := p.chooseLeader(g); leader != nil && !g.isOutsideLeaderZone(leader) && g.canRebalanceTo(leader) && !leader.isBusy() {
 				g.setLeader(leader)
 			}
 		}

@@ -241,7 +241,7 @@ func (p leaderPlanner) balanceLeaderLoad() {
 func exchangeLeaders(overloaded *node, loadLimit float64) bool {
 	offered := map[*node]*lightGroups{}
 	for _, g := range overloaded.groups {
-		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) && (!g.isWarm || !overloaded.leadsController) {
+		if canRebalanceLeader(g) && g.canBeLedBy(overloaded) && g.keepsLeaderZone(overloaded) && (!g.isWarm || !overloaded.leadsController) {
 			if offered[g.leader] == nil {
 				offered[g.leader] = newLightGroups((*topic).getLeaderSurplus, g.leader, overloaded)
 			}

@@ -13,6 +13,7 @@ import (
 // moves have closed. They live for one call.
 
 type zone struct {
+	name  string
 	nodes []*node
 	// share is the number of replicas in the zone per node that is not leaving, rounded up.
 	// It disregards open moves, so that an abort cannot change the reason for it.
@@ -154,6 +155,8 @@ type group struct {
 	laterLearners []*node
 	// assignedNodes is nil unless an operator's assignment is in effect.
 	assignedNodes []*node
+	// leaderZone is the topic's, or empty.
+	leaderZone string
 	// leader is the preferred leader. It is nil only for a new group.
 	leader *node
 	// isMovable means that a move can be planned, and isTransferable that another
@@ -229,7 +232,16 @@ func (n *node) isBusy() bool {
 
 // canRebalanceTo reports whether an optional change may make member the leader of g.
 func (g *group) canRebalanceTo(member *node) bool {
-	return g.canBeLedBy(member) && member.canLeadWell(g) && !member.lacksStoreOf(g)
+	return g.canBeLedBy(member) && member.canLeadWell(g) && !member.lacksStoreOf(g) && g.keepsLeaderZone(member)
+}
+
+func (g *group) isOutsideLeaderZone(n *node) bool {
+	return g.leaderZone != "" && n.zone.name != g.leaderZone
+}
+
+// keepsLeaderZone is false if member would take the leadership out of the topic's zone.
+func (g *group) keepsLeaderZone(member *node) bool {
+	return !g.isOutsideLeaderZone(member) || g.isOutsideLeaderZone(g.leader)
 }
 
 // lacksStoreOf reports whether n could neither upload nor serve the remote segments of g.
