@@ -30,6 +30,7 @@ type leadershipTimes struct {
 	nextTransferAt  time.Time
 	// wasLeader is the result of isLeader at the last detectLeadershipLoss.
 	wasLeader bool
+	turn      transferTurn
 }
 
 // HandOverLeadership makes the node decline leadership from now on. It calls done
@@ -104,7 +105,8 @@ func (r *replica) detectLeadershipLoss(now time.Time) {
 
 // isTransferDue changes nothing, because lanes call it in parallel.
 func (r *replica) isTransferDue(now time.Time) bool {
-	return r.canServe() && r.isLeadershipMisplaced() && !now.Before(r.leadership.nextTransferAt)
+	return r.canServe() && r.isLeadershipMisplaced() && !now.Before(r.leadership.nextTransferAt) &&
+		(!r.leadership.turn.isPostponed(now) || (pacedTransfer{r}).isUrgent())
 }
 
 func (r *replica) transferMisplacedLeadership(now time.Time) {
@@ -121,7 +123,7 @@ func (r *replica) transferMisplacedLeadership(now time.Time) {
 	if r.isQuorumDelayed(now) && r.hasBetterCandidate() && r.group.Resign(isWorking, now) {
 		return
 	}
-	if successor := r.chooseSuccessor(); !successor.IsZero() {
+	if successor := r.chooseSuccessor(); (pacedTransfer{r}).takeTurn(!successor.IsZero(), now) {
 		r.startTransfer(successor, now)
 	}
 }
@@ -155,7 +157,7 @@ func (r *replica) chooseSuccessor() identity.Member {
 	var candidates []identity.Member
 	for follower := range r.group.Followers() {
 		rank := r.rankLeader(follower.Member.NodeID)
-		if rank < minRank || !follower.IsHealthy || !r.canLead(follower) {
+		if rank < minRank || !follower.IsHealthy || !r.canLead(follower) || (pacedTransfer{r}).wouldOverload(follower.Member.NodeID) {
 			continue
 		}
 		if rank > minRank {

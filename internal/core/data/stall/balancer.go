@@ -3,6 +3,7 @@ package stall
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	maxHandoverBurst   = 256
 	handoversPerSecond = 8
 	// Above maxBusyFraction of its loop, a node causes its own stalls, and its partitions would cause them on any
-	// other. It leaves those to placement. Above maxAcceptingBusyFraction it has no capacity for more.
+	// other. It hands them over only for a backlog. Above maxAcceptingBusyFraction it has no capacity for more.
 	maxBusyFraction          = 0.75
 	maxAcceptingBusyFraction = 0.5
 )
@@ -33,10 +34,14 @@ type Report struct {
 	// LedBytesPerSecond is the append rate of the groups that the node leads.
 	LedBytesPerSecond int64 `cbor:"2,keyasint,omitempty"`
 	// AcceptsHandovers means that it has capacity for the partitions of stalled leaders.
-	AcceptsHandovers bool `cbor:"3,keyasint,omitempty"`
+	AcceptsHandovers bool  `cbor:"3,keyasint,omitempty"`
+	Delay            Delay `cbor:"4,keyasint,omitzero"`
+	// AcceptsBacklog means that it takes partitions from a leader with a much longer Delay, however busy it is.
+	AcceptsBacklog bool `cbor:"5,keyasint,omitempty"`
 
-	// receiverScore is that of the receiving node at the arrival. Comparing scores of one age keeps stalls that begin on all nodes at once from favoring any.
+	// These are of the receiving node at the arrival. Comparing values of one age keeps stalls that begin on all nodes at once from favoring any.
 	receiverScore Score
+	receiverDelay Delay
 }
 
 // EstimateDelay returns the mean time that stalls add to a round trip to the node. r may be nil.
@@ -86,12 +91,14 @@ type Config struct {
 type Balancer struct {
 	config   Config
 	probe    *sched.Trigger
+	pacer    *pacer
 	isExempt func(identity.GroupID) bool
 
 	// isMeasuring means that probe is due at probedAt plus probeInterval.
 	isMeasuring          bool
 	probedAt, reviewedAt time.Time
 	score                Score
+	delay                delayMeter
 
 	// These are as of the last RecordActivity.
 	activityAt        time.Time
@@ -110,15 +117,24 @@ type Balancer struct {
 // NewBalancer returns a Balancer that is idle until RecordActivity shows traffic.
 func NewBalancer(config Config) *Balancer {
 	b := &Balancer{config: config, isExempt: func(identity.GroupID) bool { return false }, activityAt: config.Loop.Now(), probedAt: config.Loop.Now()}
-	b.probe = sched.NewTrigger(config.Loop, b.runProbe)
+	b.probe, b.pacer = sched.NewTrigger(config.Loop, b.runProbe), newPacer(config.Loop)
 	return b
 }
 
 // SetExemption makes the node keep the partitions for which isExempt returns true, despite its stalls.
 func (b *Balancer) SetExemption(isExempt func(identity.GroupID) bool) { b.isExempt = isExempt }
 
-// Close stops the measurement.
-func (b *Balancer) Close() { b.probe.Stop() }
+// Close stops the measurement, and grants no further turn.
+func (b *Balancer) Close() {
+	b.probe.Stop()
+	b.pacer.step.Stop()
+}
+
+// RequestTurn reports whether a leader transfer that is not urgent may start now. Otherwise it
+// calls useTurn once, in a later task. That reports whether the transfer still needs its turn.
+func (b *Balancer) RequestTurn(useTurn func() bool) (hasTurn bool) {
+	return b.pacer.requestTurn(useTurn)
+}
 
 // RecordActivity is called once a second with the total of applied entries and the led partitions, of which it takes ownership.
 func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now time.Time) {
@@ -137,6 +153,7 @@ func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now
 		b.ledBytesPerSecond += partition.GetBytesPerSecond()
 	}
 	b.recentHandoverCount = max(b.recentHandoverCount-handoversPerSecond, 0)
+	defer func() { b.pacer.setLoad(b.isMeasuring, b.busyFraction) }()
 	if !b.isMeasuring {
 		return
 	}
@@ -147,6 +164,7 @@ func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now
 		return
 	}
 	b.score.addSample(now.Sub(b.probedAt), 0)
+	b.delay = delayMeter{}
 	b.probedAt = now
 	b.probe.ScheduleAfter(probeInterval)
 }
@@ -158,49 +176,60 @@ func (b *Balancer) runProbe() {
 	now := b.config.Loop.Now()
 	interval := now.Sub(b.probedAt)
 	b.score.addSample(interval, interval-probeInterval)
+	b.delay.addSample(interval, interval-probeInterval)
 	b.probedAt = now
 	b.probe.ScheduleAfter(probeInterval)
-	if now.Sub(b.reviewedAt).Abs() >= reviewInterval && b.isActive() && b.score.justifiesHandover(Score{}) &&
-		b.recentHandoverCount < maxHandoverBurst && b.hasBetterPeer() {
+	if now.Sub(b.reviewedAt).Abs() < reviewInterval || !b.policy.IsEnabled {
+		return
+	}
+	switch maxBacklogCount := maxHandoverBurst + len(b.partitions); {
+	case b.isActive() && b.score.justifiesHandover(Score{}) && b.recentHandoverCount < maxHandoverBurst && b.hasBetterPeer((*Report).stallsLess):
 		b.reviewedAt = now
-		b.handOverPartitions()
+		b.handOverPartitions((*Report).stallsLess, math.MaxInt64, min(maxHandoversPerReview, maxHandoverBurst-b.recentHandoverCount))
+	case b.delay.Recent > minBacklogDelay && b.recentHandoverCount < maxBacklogCount && b.hasBetterPeer((*Report).relievesBacklog):
+		b.reviewedAt = now
+		stepCount := max(transfersPerStep, len(b.partitions)/backlogReviewCount)
+		b.handOverPartitions((*Report).relievesBacklog, b.ledBytesPerSecond/minSpreadCount, min(stepCount, maxBacklogCount-b.recentHandoverCount))
 	}
 }
 
-func (b *Balancer) isActive() bool {
-	return b.isMeasuring && b.policy.IsEnabled && b.busyFraction <= maxBusyFraction
-}
+func (b *Balancer) isActive() bool { return b.isEnabled() && b.busyFraction <= maxBusyFraction }
 
-func (b *Balancer) hasBetterPeer() bool {
+func (b *Balancer) isEnabled() bool { return b.isMeasuring && b.policy.IsEnabled }
+
+func (b *Balancer) hasBetterPeer(isBetter func(*Report) bool) bool {
 	for report := range b.config.PeerReports {
-		if b.wouldYieldTo(report) {
+		if isBetter(report) {
 			return true
 		}
 	}
 	return false
 }
 
-// handOverPartitions starts with the busiest.
-func (b *Balancer) handOverPartitions() {
+// handOverPartitions starts with the busiest of those with at most maxBytesPerSecond, and ends after maxCount.
+func (b *Balancer) handOverPartitions(isBetter func(*Report) bool, maxBytesPerSecond int64, maxCount int) {
 	slices.SortStableFunc(b.partitions, func(left, right Partition) int {
 		return cmp.Compare(right.GetBytesPerSecond(), left.GetBytesPerSecond())
 	})
-	maxCount := min(b.recentHandoverCount+maxHandoversPerReview, maxHandoverBurst)
 	for _, partition := range b.partitions {
-		if successor := b.chooseSuccessor(partition.ListSuccessors()); successor != nil && !b.isExempt(partition.GetGroupID()) && successor.StartTransfer() {
+		if partition.GetBytesPerSecond() > maxBytesPerSecond {
+			continue
+		}
+		if successor := chooseSuccessor(partition.ListSuccessors(), isBetter); successor != nil && !b.isExempt(partition.GetGroupID()) && successor.StartTransfer() {
 			successor.Report.LedBytesPerSecond += partition.GetBytesPerSecond()
 			b.handoverCount++
-			if b.recentHandoverCount++; b.recentHandoverCount == maxCount {
+			b.recentHandoverCount++
+			if maxCount--; maxCount == 0 {
 				return
 			}
 		}
 	}
 }
 
-// chooseSuccessor returns nil unless one is much better than this node. Of those that are similar to the best,
+// chooseSuccessor returns nil unless isBetter holds for one. Of those that are similar to the best,
 // it returns the preferred leader, which saves a later transfer, or else the one that leads the least traffic.
-func (b *Balancer) chooseSuccessor(successors []Successor) *Successor {
-	successors = slices.DeleteFunc(successors, func(s Successor) bool { return !b.wouldYieldTo(s.Report) })
+func chooseSuccessor(successors []Successor, isBetter func(*Report) bool) *Successor {
+	successors = slices.DeleteFunc(successors, func(s Successor) bool { return !isBetter(s.Report) })
 	if len(successors) == 0 {
 		return nil
 	}
@@ -220,19 +249,29 @@ func (b *Balancer) chooseSuccessor(successors []Successor) *Successor {
 	return chosen
 }
 
-func (b *Balancer) wouldYieldTo(report *Report) bool {
-	return report != nil && report.AcceptsHandovers && report.receiverScore.justifiesHandover(report.Score)
+// stallsLess and relievesBacklog report whether the node of r, which may be nil, would be a much better leader than the receiver.
+func (r *Report) stallsLess() bool {
+	return r != nil && r.AcceptsHandovers && r.receiverScore.justifiesHandover(r.Score)
+}
+
+func (r *Report) relievesBacklog() bool {
+	return r != nil && r.AcceptsBacklog && r.receiverDelay.justifiesHandover(r.Delay)
 }
 
 // AvoidsLeader reports whether this node should keep a partition although placement prefers the node of report, which may be nil.
 func (b *Balancer) AvoidsLeader(report *Report) bool {
-	return report != nil && b.isActive() && !report.Score.isSimilarOrBetter(b.score)
+	return report != nil && (b.isActive() && !report.Score.isSimilarOrBetter(b.score) || b.isEnabled() && b.delay.avoidsLeader(report.Delay))
+}
+
+// SharesBacklog reports whether load has made this node slow, and would only make the node of report, which may be nil, slower.
+func (b *Balancer) SharesBacklog(report *Report) bool {
+	return report != nil && b.isEnabled() && b.delay.sharesBacklog(report.Delay)
 }
 
 // ReceiveReport prepares the report of a peer, which may be nil, for its use by this node, and returns it.
 func (b *Balancer) ReceiveReport(report *Report) *Report {
 	if report != nil {
-		report.receiverScore = b.score
+		report.receiverScore, report.receiverDelay = b.score, b.delay.Delay
 	}
 	return report
 }
@@ -242,10 +281,15 @@ func (b *Balancer) BuildReport() *Report {
 	if !b.isMeasuring {
 		return nil
 	}
-	return &Report{
+	accepts := b.policy.IsEnabled && b.policy.AcceptsHandovers
+	report := &Report{
 		Score: b.score, LedBytesPerSecond: b.ledBytesPerSecond,
-		AcceptsHandovers: b.policy.IsEnabled && b.policy.AcceptsHandovers && b.busyFraction <= maxAcceptingBusyFraction,
+		AcceptsHandovers: accepts && b.busyFraction <= maxAcceptingBusyFraction, AcceptsBacklog: accepts,
 	}
+	if b.delay.Peak >= minReportedDelay {
+		report.Delay = b.delay.Delay
+	}
+	return report
 }
 
 // Stats describes a Balancer.

@@ -29,6 +29,10 @@ type modelNode struct {
 	// getStalledFraction is the fraction of the time for which the node stalls now.
 	getStalledFraction func() float64
 	busyFraction       float64
+	// gainedCount is the change of its leader count.
+	gainedCount int
+	// getQueueTime is how long each task waits for the node's own work.
+	getQueueTime func() time.Duration
 }
 
 type modelPartition struct {
@@ -36,6 +40,7 @@ type modelPartition struct {
 	leader, preferred *modelNode
 	bytesPerSecond    int64
 	budget            ChangeBudget
+	awaitsTurn        bool
 }
 
 // ledPartition is a partition as node sees it.
@@ -63,7 +68,29 @@ func (p ledPartition) ListSuccessors() (successors []Successor) {
 	return successors
 }
 
+func (p ledPartition) returnToPreferredLeader() {
+	useTurn := func() bool {
+		p.awaitsTurn = false
+		if !p.isMisplaced() {
+			return false
+		}
+		p.setLeader(p.preferred)
+		return true
+	}
+	if !p.awaitsTurn && p.isMisplaced() {
+		if p.awaitsTurn = true; p.node.balancer.RequestTurn(useTurn) {
+			useTurn()
+		}
+	}
+}
+
+func (p ledPartition) isMisplaced() bool {
+	return p.leader == p.node && p.preferred != p.node && !p.node.balancer.AvoidsLeader(p.node.reports[p.preferred])
+}
+
 func (p *modelPartition) setLeader(n *modelNode) {
+	p.leader.gainedCount--
+	n.gainedCount++
 	p.leader = n
 	p.budget.RecordChange(p.model.simulator.Now())
 	p.model.changeCount++
@@ -88,7 +115,8 @@ func (m *model) listLed(n *modelNode) []*modelPartition {
 func (m *model) addNode(meanStallTime time.Duration) *modelNode {
 	process, random := m.simulator.NewProcess(), m.simulator.NewRandom()
 	n, loop := &modelNode{reports: map[*modelNode]*Report{}, getStalledFraction: func() float64 { return 0 }}, process.NewQueue("loop")
-	process.SetDelay(func(string) time.Duration { return max(n.stallEndTime.Sub(loop.Now()), 0) })
+	n.getQueueTime = func() time.Duration { return 0 }
+	process.SetDelay(func(string) time.Duration { return max(n.stallEndTime.Sub(loop.Now()), 0) + n.getQueueTime() })
 	const step = 5 * time.Millisecond
 	sched.Repeat(m.simulator.NewProcess().NewQueue("host"), step, func() {
 		fraction := n.getStalledFraction()
@@ -118,9 +146,8 @@ func (m *model) addNode(meanStallTime time.Duration) *modelNode {
 	sched.Repeat(loop, time.Second, func() {
 		var partitions []Partition
 		for _, p := range m.listLed(n) {
-			if partitions = append(partitions, ledPartition{p, n}); p.preferred != n && !n.balancer.AvoidsLeader(n.reports[p.preferred]) {
-				p.setLeader(p.preferred)
-			}
+			partitions = append(partitions, ledPartition{p, n})
+			ledPartition{p, n}.returnToPreferredLeader()
 		}
 		entryCount, busyTime = entryCount+1000, busyTime+time.Duration(n.busyFraction*float64(time.Second))
 		n.balancer.RecordActivity(entryCount, partitions, loop.Now())

@@ -1,0 +1,28 @@
+# Pacing background work by the tail
+
+## Problem
+
+[Compaction](compaction.md) raised the p99.9 of appends by a factor of 1.7 to 1.9, against an aim of 1.25, and their median by 19 to 31%. A transfer yielded only when the mean rose by a third.
+
+Copies, repairs, backlog reads, uploads and compaction already share one `pacing.Meter` and one [disk window](disk-scheduling.md). So the signal and the response to it changed, and no scheduler was added.
+
+## Options
+
+`BenchmarkTailModel` has 700 appends/s with a log-normal service time, and a transfer of 16 to 160 MB/s. At the highest rate it delays 15% of the appends by up to 5 ms. A harmless one delays none.
+Each row adds to the last, except for the two that were dropped.
+
+| Variant | Harmful: MB/s; p99.9 over that without | Harmless, MB/s at a noise of 0.3; 0.8; 1.2 |
+| --- | --- | --- |
+| The mean | 159; 2.07 | 159; 159; 158 |
+| The maxima of four windows of 100 ms exceed their baseline by 20% | 63; 1.49 | 158; 113; 81 |
+| By 10%; dropped | 54; 1.38 | 135; 71; 50 |
+| The rate always rises by 10% instead of 40%; dropped | 45; 1.12 | 152; 33; 21 |
+| The excess must also exceed the usual deviation of a maximum | 63; 1.49 | 158; 149; 137 |
+| The rate rises by 10% for 1 s after a decrease | 55; 1.44 | 153; 147; 103 |
+| For 2 s | 49; 1.27 | 154; 121; 63 |
+| **For 4 s** | 48; 1.15 | 153; 129; 46 |
+
+A window's maximum needs no histogram, and is a higher quantile on a node with more appends. With equal steps up and down, the rate settles where appends are slow for half of the time,
+and its peaks set the p99.9. Copies keep those steps, because a drain has a deadline.
+
+The cost is the rate of a transfer that does delay the tail, and of any on a machine whose p99.9 is 40 times its median. Reserved rates are unchanged.
