@@ -46,7 +46,7 @@ The limit of a copy is the median node's bytes at 250 MB/s.
 | Drain of 12 | 12 | 34 | 42 | 44 | 36 | 1.1 times the bytes, with 33% steal |
 | Refill of 12 | 12 | 39 | 65 | 67 | 34 | 0.68 times the median rate, with 30% steal and a machine that was 90% busy |
 | Drain of four | 4 | 51 | 60 | 60 | 37 | 36% steal. 00061e2 needed 21 to 25 s for its first four; not traced |
-| Refill of four | 4 | 43 | 60 | 60 | 32 | 21% steal, but its cores were half idle in the second half, so it waited for its sources |
+| Refill of four | 4 | 43 | 60 | 60 | 32 | 21% steal, but its cores were half idle in the second half, while its WAL syncs took 15 to 57 ms |
 
 | Mean ms of a Produce request in its leader | Total | Admission queue | Leader's WAL sync | Further wait for a quorum | Other stages |
 | --- | --- | --- | --- | --- | --- |
@@ -74,10 +74,10 @@ Nodes made 2,759 stall handovers in 17 minutes. In the one minute without them a
 
 | Miss | Evidence | Next, not tried |
 | --- | --- | --- |
-| **4 of 18 refills ran at 139 to 155 MB/s.** 00061e2 had none below 182 | Three receivers were 90% busy or withheld, while the node had 0.45 cores. The fourth waited for its sources | Compare the receivers' steal in both runs. Give an overdue receiver no leaders, and spread its last replicas over more sources |
+| **4 of 18 refills ran at 139 to 155 MB/s.** 00061e2 had none below 182 | Three receivers were 90% busy or withheld, while the node had 0.45 cores. The fourth waited for its disk | [Since traced and changed](starved-receivers.md) |
 | 1.31 while nodes leave | An incoming copy ran beside 56% of the slowest appends (17% of the time), and an outgoing one beside 46% (19%) | Pace copies by the leader's tail instead of its mean |
 | p50 is 1.3 to 1.5 times the floor's, against 1.2 | The leader has 4.5 of 16 ms, and most records linger for the whole 10 ms | |
-| The worst delay in rebuilds was 612 ms, against 199 and 243 beside them | No leader held a request for more than 122 ms, so the rest was spent outside it. Not traced | |
+| The worst delay in rebuilds was 612 ms, against 199 and 243 beside them | No leader held a request for more than 122 ms, so the rest was spent outside it. One client had it on all its partitions, while its host withheld 78% of its CPU time. The other 15 had at most 137 ms in those seconds | |
 | Readers have 1.3 to 1.53 times the append's p99.9, against 1.5 | The confirmation, above | |
 | Two rebuilds copied 1.48 times their nodes' data, and four at a time 1.78 | The first drain has no successor, and the last refill no drain. These campaigns are too short for anything else | A longer one, with `refill-delay` |
 
