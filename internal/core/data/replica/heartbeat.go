@@ -114,15 +114,15 @@ func (h *Host) BuildHeartbeat(to identity.NodeID) []byte {
 		}
 		now := h.config.Loop.Now()
 		if message.HasHashes = message.HasHashes && !now.Before(p.nextHashesAt); message.HasHashes {
-			message.Hashes, p.nextHashesAt = p.listLeadershipHashes(), now.Add(time.Duration(len(p.replicas))*hashIntervalPerReplica)
+			message.Hashes, p.nextHashesAt = h.listLeadershipHashes(p), now.Add(time.Duration(len(p.groupIDs))*hashIntervalPerReplica)
 		}
 	}
 	return codec.Marshal(message)
 }
 
-func (p *peer) listLeadershipHashes() []uint64 {
+func (h *Host) listLeadershipHashes(p *peer) []uint64 {
 	var hashes []uint64
-	for _, r := range p.replicas {
+	for r := range h.iterateSharedReplicas(p) {
 		if r.isLeader() {
 			hashes = append(hashes, r.hashLeadership())
 		}
@@ -175,7 +175,7 @@ func (h *Host) HandleHeartbeat(from identity.NodeID, payload []byte) {
 	if !p.hasDigestMismatch || !message.HasHashes {
 		return
 	}
-	for _, r := range p.replicas {
+	for r := range h.iterateSharedReplicas(p) {
 		// A replica in a later term than observed has already left that leader.
 		if r.observed.leader != (Leader{NodeID: from, Term: r.group.GetTerm()}) {
 			continue

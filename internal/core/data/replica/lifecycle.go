@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -38,10 +37,6 @@ type Assignment struct {
 	InitialState []byte
 	// InitialTerm is a lower bound for the term of the entry at InitialVoters.
 	InitialTerm raft.Term
-}
-
-func compareReplicas(left, right *replica) int {
-	return cmp.Compare(left.assignment.GroupID, right.assignment.GroupID)
 }
 
 // getSuccessionOffset is a hash, because the IDs of the groups that one node leads often have a fixed stride.

@@ -92,7 +92,7 @@ func (h *Host) suspectDelayedLeader(nodeID identity.NodeID, p *peer, now time.Ti
 		return
 	}
 	isWorking := func(voterID identity.NodeID) bool { return !h.getHealth(voterID).IsFailed() }
-	for _, r := range p.replicas {
+	for r := range h.iterateSharedReplicas(p) {
 		if r.observed.leader == (Leader{NodeID: nodeID, Term: r.group.GetTerm()}) && isWorking(h.nodeID) && r.group.ReachesQuorumOf(isWorking) {
 			r.group.SuspectLeader(now)
 			r.markReady()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 // peer is another node with which this one shares groups. It exists, and retains
 // the link, for exactly as long as that holds.
 type peer struct {
-	replicas []*replica      // sorted by GroupID
+	// groupIDs is sorted. An insertion into pointers would cost a write barrier for each.
+	groupIDs []identity.GroupID
 	bootID   identity.BootID // of the latest link
 	heartbeatState
 	probeState
@@ -64,18 +66,28 @@ func (h *Host) attachPeer(nodeID identity.NodeID, r *replica) {
 		h.peers[nodeID] = p
 		h.config.Transport.Retain(nodeID)
 	}
-	index, _ := slices.BinarySearchFunc(p.replicas, r, compareReplicas)
-	p.replicas = slices.Insert(p.replicas, index, r)
+	index, _ := slices.BinarySearch(p.groupIDs, r.assignment.GroupID)
+	p.groupIDs = slices.Insert(p.groupIDs, index, r.assignment.GroupID)
 }
 
 func (h *Host) detachPeer(nodeID identity.NodeID, r *replica) {
 	p := h.peers[nodeID]
-	index, _ := slices.BinarySearchFunc(p.replicas, r, compareReplicas)
-	p.replicas = slices.Delete(p.replicas, index, index+1)
-	if len(p.replicas) == 0 {
+	index, _ := slices.BinarySearch(p.groupIDs, r.assignment.GroupID)
+	p.groupIDs = slices.Delete(p.groupIDs, index, index+1)
+	if len(p.groupIDs) == 0 {
 		h.setPeerDiskLevel(p, storage.DiskNormal)
 		delete(h.peers, nodeID)
 		h.config.Transport.Release(nodeID)
+	}
+}
+
+func (h *Host) iterateSharedReplicas(p *peer) iter.Seq[*replica] {
+	return func(yield func(*replica) bool) {
+		for _, groupID := range p.groupIDs {
+			if !yield(h.replicas[groupID]) {
+				return
+			}
+		}
 	}
 }
 
@@ -116,7 +128,7 @@ func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group,
 	p.abandonProbes()
 	h.prober.hasChanged, h.sharedProber.hasChanged = true, true
 	now := h.config.Loop.Now()
-	for _, r := range p.replicas {
+	for r := range h.iterateSharedReplicas(p) {
 		notify(r.group, nodeID, now)
 		r.markReady()
 	}

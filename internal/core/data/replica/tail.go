@@ -157,7 +157,7 @@ func (t *tail) isExpired(span tailSpan, now time.Time) bool {
 
 func (h *Host) hasLargeOutage() bool {
 	for nodeID, p := range h.peers {
-		if len(p.replicas) >= minOutageGroupCount && !h.isReachable(nodeID) {
+		if len(p.groupIDs) >= minOutageGroupCount && !h.isReachable(nodeID) {
 			return true
 		}
 	}
