@@ -64,6 +64,15 @@ func (f *connectFixture) reservePorts() ports.Block {
 	return block
 }
 
+// createRestrictedUser allows everything on the resources whose names start with that of the user and a hyphen.
+func (f *connectFixture) createRestrictedUser(user string, resourceTypes ...acl.ResourceType) {
+	_, err := f.admin.CreateUser(f.ctx, admin.CreateUserRequest{Name: user, Role: account.RoleRestricted.String(), Password: f.login.password})
+	require.NoError(f.t, err)
+	for _, resourceType := range resourceTypes {
+		require.NoError(f.t, f.admin.CreateACLs(f.ctx, []acl.Rule{{User: user, ResourceType: resourceType, IsPrefix: true, Name: user + "-", Operation: acl.All}}))
+	}
+}
+
 func (f *connectFixture) listClientProperties(user string) []string {
 	return []string{
 		"bootstrap.servers=" + strings.Join(f.cluster.ListKafkaAddresses(), ","),
@@ -135,11 +144,7 @@ func removeDuplicates(values []string) []string {
 
 func TestConnectCopiesAFileWithoutAdmin(t *testing.T) {
 	f, user := newConnectFixture(t), "connect"
-	_, err := f.admin.CreateUser(f.ctx, admin.CreateUserRequest{Name: user, Role: account.RoleRestricted.String(), Password: f.login.password})
-	require.NoError(t, err)
-	for _, resourceType := range []acl.ResourceType{acl.Topic, acl.Group} {
-		require.NoError(t, f.admin.CreateACLs(f.ctx, []acl.Rule{{User: user, ResourceType: resourceType, IsPrefix: true, Name: "connect-", Operation: acl.All}}))
-	}
+	f.createRestrictedUser(user, acl.Topic, acl.Group)
 	restAddress := f.reservePorts().AdminAddress
 	properties := []string{
 		"listeners=http://" + restAddress, "group.id=connect-workers", "plugin.discovery=service_load", "scheduled.rebalance.max.delay.ms=0",
