@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -18,6 +19,9 @@ import (
 
 // typicalMetadataElementBytes is the encoded size of a partition of 5 replicas.
 const typicalMetadataElementBytes = 64
+
+// kafkaGoMetadataVersion is above the versions of the other clients that send no software name.
+const kafkaGoMetadataVersion = 8
 
 func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest) error {
 	cluster := c.server.config.Cluster
@@ -48,13 +52,18 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	}
 	query.addedPartitions = added
 	dependsOnUser := len(deniedTopics) > 0 || request.IncludeTopicAuthorizedOperations || request.IncludeClusterAuthorizedOperations
-	if body := c.server.metadataCache.findBody(query); body != nil && !dependsOnUser {
-		memory, err := c.reserveResponseElements(len(body) / wire.ElementBytes)
+	listing := &handover.Listing{}
+	if c.handover.GetProfile().FailsSendsWithBroker && request.Version == kafkaGoMetadataVersion {
+		listing = &c.handover.Listing // a broker leaves its responses one later than its partitions
+	}
+	if cached := c.server.metadataCache.findEntry(query); cached != nil && !dependsOnUser && listing.ListOmitted(cached.brokers) == nil {
+		listing.RecordAdvertised(cached.brokers)
+		memory, err := c.reserveResponseElements(len(cached.body) / wire.ElementBytes)
 		if err != nil {
 			return err
 		}
 		defer memory.Release()
-		return c.output.WriteEncodedResponse(current.header, body)
+		return c.output.WriteEncodedResponse(current.header, cached.body)
 	}
 
 	elementCount := view.CountNodes() + len(keys) + len(deniedTopics) + len(groupIDs)
@@ -93,9 +102,12 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	if query.listsFormerBrokers {
 		response.Brokers = c.server.formerBrokers.AppendFormer(response.Brokers, time.Now())
 	}
+	omitted := listing.ListOmitted(response.Brokers)
+	listing.RecordAdvertised(response.Brokers)
+	response.Brokers = append(response.Brokers, omitted...)
 	body := response.AppendTo(make([]byte, 0, elementCount*typicalMetadataElementBytes))
-	if len(groupIDs) == 0 && !dependsOnUser && latest == view {
-		c.server.metadataCache.storeBody(query, body)
+	if len(groupIDs) == 0 && !dependsOnUser && latest == view && omitted == nil {
+		c.server.metadataCache.storeBody(query, body, response.Brokers)
 	}
 	return c.output.WriteEncodedResponse(current.header, body)
 }

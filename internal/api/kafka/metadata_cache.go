@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/handover"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
@@ -38,18 +39,19 @@ type metadataCache struct {
 }
 
 type metadataCacheEntry struct {
-	query metadataQuery
-	body  []byte
+	query   metadataQuery
+	body    []byte
+	brokers []handover.Broker
 }
 
-// findBody returns nil if the cache has no response to query.
-func (c *metadataCache) findBody(query metadataQuery) []byte {
+// findEntry returns nil if the cache has no response to query.
+func (c *metadataCache) findEntry(query metadataQuery) *metadataCacheEntry {
 	if entry := c.entry.Load(); entry != nil && entry.query.equals(query) {
-		return entry.body
+		return entry
 	}
 	return nil
 }
 
-func (c *metadataCache) storeBody(query metadataQuery, body []byte) {
-	c.entry.Store(&metadataCacheEntry{query, body})
+func (c *metadataCache) storeBody(query metadataQuery, body []byte, brokers []handover.Broker) {
+	c.entry.Store(&metadataCacheEntry{query, body, brokers})
 }

@@ -262,3 +262,19 @@ func TestMetadataDeniesNoTopicThatIsRecreatedDuringTheRequest(t *testing.T) {
 		requireCode(t, kerr.LeaderNotAvailable, topics[0].ErrorCode)
 	}
 }
+
+func TestKafkaGoGetsTheNewLeadersOneResponseBeforeItLosesTheirBroker(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	clients := map[int16]*rawClient{6: h.connect(), kafkaGoMetadataVersion: h.connect()} // 6 is the version of kafkajs
+	for version, client := range clients {
+		client.callAPI(&kmsg.ApiVersionsRequest{})
+		require.Len(t, client.getMetadata(version).Brokers, testNodeCount)
+	}
+	h.cluster.updateState(func(s *clusterState) { s.setNodeState(testNodeCount, metadata.NodeDraining) })
+	require.Len(t, clients[6].getMetadata(6).Brokers, testNodeCount-1)
+	for _, expectedCount := range []int{testNodeCount, testNodeCount - 1} {
+		require.Len(t, h.connect().getMetadata(kafkaGoMetadataVersion).Brokers, testNodeCount-1, "the response of another connection is cached")
+		require.Len(t, clients[kafkaGoMetadataVersion].getMetadata(kafkaGoMetadataVersion).Brokers, expectedCount)
+	}
+}

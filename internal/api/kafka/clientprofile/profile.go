@@ -18,6 +18,9 @@ type Profile struct {
 	// LosesLeadersWithBroker means that a Metadata response that both moves partitions from a broker and omits
 	// it can leave them without a leader until the client's next scan, up to 1 s later.
 	LosesLeadersWithBroker bool
+	// FailsSendsWithBroker means that a Metadata response that both moves partitions from a broker and omits it
+	// can fail a concurrent send. That client repeats its request on one connection, in version 8.
+	FailsSendsWithBroker bool
 	// KeepsController means that the client neither repeats a request after NOT_CONTROLLER nor looks
 	// for another controller until it is disconnected.
 	KeepsController bool

@@ -68,7 +68,7 @@ var (
 	// unknown is a client with a software name that the table lacks.
 	unknown = Profile{Name: "unknown", RetriesAfterDisconnect: true}
 	// unnamed is kafka-go, kafkajs, or sarama with a protocol version below 2.4.
-	unnamed = Profile{Name: "unnamed", FollowsPreferredReplica: true}
+	unnamed = Profile{Name: "unnamed", FailsSendsWithBroker: true, FollowsPreferredReplica: true}
 	// unnegotiated is kafka-python or kafkajs, which send ApiVersions only on their first connection.
 	unnegotiated = Profile{Name: "unnegotiated", FollowsPreferredReplica: true}
 	// unnegotiatedPython is kafka-python with its default client ID. Before 2.1 it ignores a throttle time.

@@ -60,6 +60,26 @@ func (b formerBroker) hasExpired(now time.Time) bool {
 	return now.Sub(b.omissionTime) > formerBrokerRetention
 }
 
+// Listing remembers the brokers that the last Metadata response of one connection has advertised.
+type Listing struct{ advertised []Broker }
+
+// ListOmitted returns those whose ID and address advertised lacks.
+func (l *Listing) ListOmitted(advertised []Broker) (omitted []Broker) {
+	if len(l.advertised) == 0 {
+		return nil
+	}
+	isTaken := collectIdentities(advertised)
+	for _, broker := range l.advertised {
+		if !isTaken.contains(broker) {
+			omitted = append(omitted, broker)
+		}
+	}
+	return omitted
+}
+
+// RecordAdvertised retains advertised, which must not change.
+func (l *Listing) RecordAdvertised(advertised []Broker) { l.advertised = advertised }
+
 // identitySet has the IDs and the addresses of brokers, each with the other fields zero.
 type identitySet map[brokerIdentity]bool
 

@@ -26,6 +26,8 @@ type State struct {
 	Poller   Poller
 	// Member belongs to the connection's writer, which may be offloaded.
 	Member Member
+	// Listing belongs to the writer too.
+	Listing Listing
 
 	profile       atomic.Pointer[clientprofile.Profile]
 	exitUnixNanos atomic.Int64
