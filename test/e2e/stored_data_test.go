@@ -83,7 +83,11 @@ type storedCluster struct {
 func startStoredCluster(t *testing.T, directory string, nodeCount int) storedCluster {
 	secretPath := filepath.Join(t.TempDir(), "secret")
 	require.NoError(t, os.WriteFile(secretPath, []byte("the secret of the stored-data fixtures"), 0o600))
-	cluster, err := devcluster.New(devcluster.Config{BinaryPath: binaryPath, Directory: directory, NodeCount: nodeCount, SecretFile: secretPath})
+	config := devcluster.Config{BinaryPath: binaryPath, Directory: directory, NodeCount: nodeCount, SecretFile: secretPath}
+	if filepath.Base(directory) == smallClusterDirectoryName {
+		config.ServeArguments = []string{"--zone", "a"}
+	}
+	cluster, err := devcluster.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	require.NoError(t, cluster.Start(newTestContext(t)))

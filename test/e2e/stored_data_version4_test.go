@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/testing/poll"
@@ -19,13 +20,15 @@ const (
 	storeDirectoryName        = "store"
 	smallClusterDirectoryName = "small-cluster"
 
-	storedTable = "b=1\na=2\nc=\nd=1\n"
+	indexedRecordCount = 400
+	storedTable        = "b=1\na=2\nc=\nd=1\n"
 )
 
 func (c storedCluster) writeVersion4Content() {
 	c.writeCompactedContent()
 	c.writeTransactions()
 	c.writeRemoteContent()
+	c.writeIndexObject()
 	c.writeSmallCluster()
 	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
 	c.runCommand("acl create team --operation read --prefix --topic tab --topic arch", "")
@@ -35,6 +38,7 @@ func (c storedCluster) writeVersion4Content() {
 
 func (c storedCluster) checkVersion4Content() {
 	c.checkRemoteContent()
+	c.checkIndexObject()
 	c.checkCompactedContent()
 	c.checkTransactions()
 	c.checkSmallCluster()
@@ -116,6 +120,34 @@ func (c storedCluster) writeRemoteContent() {
 	c.runCommand("append archive", formatStoredRecords(20, 30))
 }
 
+// writeIndexObject leaves a segment list with a summary, which needs 385 remote segments of one batch each.
+func (c storedCluster) writeIndexObject() {
+	c.runCommand("topic create indexed --replicas 3 --remote-storage --local-retention-time 1ms --segment-bytes 1KiB", "")
+	client, err := kgo.NewClient(append(c.Credentials.ListKafkaOptions(), kgo.SeedBrokers(c.ListKafkaAddresses()...), kgo.ProducerLinger(0),
+		kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerBatchMaxBytes(1500))...)
+	require.NoError(c.t, err)
+	defer client.Close()
+	var records []*kgo.Record
+	for value := range strings.FieldsSeq(formatStoredRecords(0, indexedRecordCount)) {
+		records = append(records, &kgo.Record{Topic: "indexed", Value: []byte(value)})
+	}
+	require.NoError(c.t, client.ProduceSync(newTestContext(c.t), records...).FirstErr())
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		if paths, err := filepath.Glob(filepath.Join(c.Directory, storeDirectoryName, "*", "topics", "*", "0", "*.index")); err != nil || len(paths) > 0 {
+			return err
+		}
+		return errors.New("the store has no index object")
+	}))
+	c.runCommand("topic alter indexed --pause-uploads", "")
+}
+
+// checkIndexObject reads through the summary, and after a trim into its range.
+func (c storedCluster) checkIndexObject() {
+	require.Equal(c.t, formatStoredRecords(0, indexedRecordCount), c.runCommand("read indexed", ""))
+	c.runCommand("topic trim indexed --yes --partition 0 --before-offset 200", "")
+	require.Equal(c.t, formatStoredRecords(200, indexedRecordCount), c.runCommand("read indexed", ""))
+}
+
 func (c storedCluster) waitForRemoteBytesAbove(previousBytes int64) (remoteBytes int64) {
 	client := c.NewAdminClient()
 	defer client.Close()
@@ -143,14 +175,14 @@ func (c storedCluster) checkRemoteContent() {
 	c.runCommand("append archive", formatStoredRecords(30, 40))
 	c.waitForRemoteBytesAbove(remoteBytes)
 	require.Equal(c.t, formatStoredRecords(0, 40), c.runCommand("read archive", ""))
-	require.Contains(c.t, c.runCommand("remote-storage verify", ""), "compared 1 partition")
+	require.Contains(c.t, c.runCommand("remote-storage verify", ""), "compared 2 partitions")
 }
 
 // writeSmallCluster leaves a second cluster of one node, with a topic that follows the number of nodes and
 // with the released broker ID 2. The topic's record is the Kafka address that has released that ID.
 func (c storedCluster) writeSmallCluster() {
 	small := startStoredCluster(c.t, filepath.Join(c.Directory, smallClusterDirectoryName), 1)
-	small.runCommand("topic create growing", "")
+	small.runCommand("topic create growing --leader-zone a", "")
 	removed := small.addNode()
 	small.runCommand("append growing", removed.KafkaAddress)
 	small.runCommand("status --wait-for balanced", "")
@@ -165,6 +197,7 @@ func (c storedCluster) checkSmallCluster() {
 	small := startStoredCluster(c.t, filepath.Join(c.Directory, smallClusterDirectoryName), 1)
 	releasingAddress := strings.TrimSpace(small.runCommand("read growing", ""))
 	require.Contains(c.t, small.runCommand("topic describe growing --json", ""), `"replica_count": 1`)
+	require.Contains(c.t, small.runCommand("topic describe growing --json", ""), `"leader_zone": "a"`)
 	added := small.addNode()
 	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
 		if actual := small.runCommand("topic describe growing --json", ""); !strings.Contains(actual, `"replica_count": 2`) {

@@ -154,7 +154,7 @@ func (s *Service) SetStore(clusterID identity.ClusterID, location objectstore.Lo
 		pool:  s.checkPool, clock: s.config.Loop, logger: s.config.Logger, err: errStoreUnchecked,
 		operation: (*objectstore.Session).CheckStoreID, interval: StoreCheckInterval,
 	}
-	s.writeCheck, s.idCheck = nil, &idCheck{store: s.check.store, pool: s.uploadPool, loop: s.config.Loop}
+	s.writeCheck, s.idCheck = nil, &idCheck{store: s.check.store, pool: s.uploadPool}
 	if s.pollTimer == nil {
 		s.pollTimer = sched.RepeatAligned(s.config.Loop, pollInterval, s.poll)
 	}
