@@ -7,6 +7,7 @@ package hugepage
 import (
 	"context"
 	"errors"
+	"runtime/metrics"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
@@ -14,6 +15,8 @@ import (
 
 const (
 	checkInterval = time.Second
+	// A smaller heap gains too little for the stalls.
+	minLiveBytes = 256 << 20
 	// A pass starts after minBusyCheckCount consecutive busy checks. The runtime splits the pages that it partly
 	// releases, so the pause between passes doubles from checkInterval only up to maxPassInterval.
 	minBusyCheckCount = 2
@@ -34,7 +37,7 @@ func CollapseWhileBusy(isBusy func() bool) (stop func()) {
 func runPasses(ctx context.Context, isBusy func() bool) {
 	busyCount, nextPassCount := 0, minBusyCheckCount
 	for wakeup.WaitForTick(ctx, checkInterval) {
-		if busyCount++; !isBusy() {
+		if busyCount++; !isBusy() || readLiveBytes() < minLiveBytes {
 			busyCount, nextPassCount = 0, minBusyCheckCount
 		}
 		if busyCount < nextPassCount {
@@ -53,4 +56,10 @@ func runPasses(ctx context.Context, isBusy func() bool) {
 			return
 		}
 	}
+}
+
+func readLiveBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }

@@ -53,7 +53,8 @@ func (i *inbox) isFull() bool {
 // Calls with disjoint indexes may run concurrently.
 func (i *inbox) listReceivers(indexes []int32, replicas map[identity.GroupID]*replica) iter.Seq2[int32, *replica] {
 	return func(yield func(int32, *replica) bool) {
-		for window := range slices.Chunk(indexes, maxPrefetchedReplicaCount) {
+		for start := 0; start < len(indexes); start += maxPrefetchedReplicaCount { // slices.Chunk would allocate
+			window := indexes[start:min(start+maxPrefetchedReplicaCount, len(indexes))]
 			var receivers [maxPrefetchedReplicaCount]*replica
 			for position, index := range window {
 				receivers[position] = replicas[i.messages[index].GroupID]

@@ -75,7 +75,7 @@ func (t *timerHeap) cancel(r *replica) {
 
 // expireTimers runs at the start of each iteration, and leaves all but MaxScanStepCount replicas to the next.
 func (t *timerHeap) expireTimers(now time.Time) {
-	expired := make([]*replica, 0, 64) // on the stack
+	var expired []*replica
 	for len(t.elements) > 0 && sched.IsDue(t.elements[0].checkAt, now) && len(expired) < MaxScanStepCount {
 		r := t.elements[0].replica
 		switch dueAt := r.timer.dueAt; {

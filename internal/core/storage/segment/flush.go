@@ -166,7 +166,8 @@ func (s *Store) addUsage(change memoryUsage) {
 		}
 	}
 	// After two sweeps no log references a command, so the retained frames are about as large as the buffers' limit.
-	if change.unwrittenBytes > 0 && s.unsweptBytes.Add(change.unwrittenBytes) >= s.maxUsage.bufferedBytes/2 {
+	// Thousands of equally slow logs write their bytes before that, and so need no copy.
+	if change.unwrittenBytes > 0 && s.unsweptBytes.Add(change.unwrittenBytes) >= s.maxUsage.bufferedBytes/2+s.getCoalescingBytes() {
 		s.unsweptBytes.Store(0)
 		for _, f := range s.flushers {
 			f.queue.Post(f.copyAgedBytes)
