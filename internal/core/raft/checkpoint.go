@@ -55,33 +55,33 @@ func (g *Group) Install(checkpoint Checkpoint, now time.Time) {
 }
 
 // Compact drops the entries up to index from memory, but none that has yet to be in Output.Committed.
-func (g *Group) Compact(index Index) {
-	if index = min(index, g.appliedIndex); index > g.log.base.Index {
-		g.log.compactThrough(index)
+func (r *localState) Compact(index Index) {
+	if index = min(index, r.appliedIndex); index > r.log.base.Index {
+		r.log.compactThrough(index)
 	}
 }
 
 // CaptureState returns the replica's state with a checkpoint at the last applied
 // index. The result does not alias the log.
-func (g *Group) CaptureState() State {
+func (r *localState) CaptureState() State {
 	return State{
-		HardState:   g.getStoredHardState(),
-		Checkpoint:  g.log.buildCheckpoint(g.appliedIndex),
-		Entries:     slices.Concat(g.log.getEntries(g.appliedIndex, g.log.getLastIndex())),
-		CommitIndex: g.commitIndex,
+		HardState:   r.getStoredHardState(),
+		Checkpoint:  r.log.buildCheckpoint(r.appliedIndex),
+		Entries:     slices.Concat(r.log.getEntries(r.appliedIndex, r.log.getLastIndex())),
+		CommitIndex: r.commitIndex,
 	}
 }
 
 // sendCatchUp tells target where to fetch a checkpoint.
-func (g *Group) sendCatchUp(target *follower, output *Output) {
-	message := g.sendAppend(MessageCatchUp, target, output)
-	for _, f := range g.leadership.followers {
-		if f != target && f.isResponsive() && f.commitIndex >= g.log.base.Index {
+func (l *leadership) sendCatchUp(target *follower, output *Output) {
+	message := l.sendAppend(MessageCatchUp, target, output)
+	for _, f := range l.followers {
+		if f != target && f.isResponsive() && f.commitIndex >= l.local.log.base.Index {
 			message.Sources = append(message.Sources, f.member)
 		}
 	}
-	message.Sources = append(message.Sources, g.config.Self)
-	message.IsUrgent = target.isVoter && !g.hasQuorumWith(g.getConfiguration(), func(f *follower) bool {
+	message.Sources = append(message.Sources, l.local.config.Self)
+	message.IsUrgent = target.isVoter && !l.hasQuorumWith(l.local.getConfiguration(), func(f *follower) bool {
 		return f.isResponsive() && !f.isCatchingUp
 	})
 }

@@ -47,29 +47,29 @@ func (w *writeTracker) invalidateAfter(index Index) {
 }
 
 // takeWrite fills write, which is zero, if any persistent state has changed.
-func (g *Group) takeWrite(write *Write) {
-	w, lastIndex := &g.writes, g.log.getLastIndex()
+func (r *localState) takeWrite(write *Write) {
+	w, lastIndex := &r.writes, r.log.getLastIndex()
 	hasHardStateChanged := w.hardStateSequence > w.lastSequence
 	if !hasHardStateChanged && w.checkpoint == nil && w.writtenIndex == lastIndex {
 		return
 	}
 	if hasHardStateChanged || w.lastSequence == 0 {
-		write.HardState, write.HasHardState = g.getStoredHardState(), true
+		write.HardState, write.HasHardState = r.getStoredHardState(), true
 	}
 	w.lastSequence++
 	write.Sequence = w.lastSequence
 	write.Checkpoint, write.DiscardsLog = w.checkpoint, w.discardsLog
-	write.Entries = g.log.getEntries(w.writtenIndex, lastIndex)
-	write.CommitIndex = g.commitIndex
+	write.Entries = r.log.getEntries(w.writtenIndex, lastIndex)
+	write.CommitIndex = r.commitIndex
 
 	w.checkpoint, w.discardsLog, w.writtenIndex = nil, false, lastIndex
 	w.unacknowledged = append(w.unacknowledged, lastIndex)
 }
 
 // getStoredHardState returns the hard state that belongs on disk.
-func (g *Group) getStoredHardState() HardState {
-	stored := g.hardState
-	stored.IsRecovering = stored.IsRecovering && g.writes.recoveryEndSequence == 0
+func (r *localState) getStoredHardState() HardState {
+	stored := r.hardState
+	stored.IsRecovering = stored.IsRecovering && r.writes.recoveryEndSequence == 0
 	return stored
 }
 

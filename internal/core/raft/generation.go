@@ -67,7 +67,7 @@ func (s LogSummary) Includes(committed Position) bool {
 }
 
 // GetCommittedPosition returns the position of the entry at the commit index.
-func (g *Group) GetCommittedPosition() Position { return g.log.getPosition(g.commitIndex) }
+func (r *localState) GetCommittedPosition() Position { return r.log.getPosition(r.commitIndex) }
 
 // NewInitialCheckpoint returns the checkpoint of a generation that starts with an empty log.
 func (o Origin) NewInitialCheckpoint(voters []identity.Member) Checkpoint {
@@ -117,11 +117,11 @@ func (g *Group) EnterGeneration(origin Origin, voters []identity.Member, skipped
 }
 
 // CanCampaign reports whether the replica is a voter in a configuration of its generation.
-func (g *Group) CanCampaign() bool {
-	return g.isInGeneration(g.log.getLastPosition().Term) && g.getConfiguration().IsVoter(g.config.Self.ReplicaID)
+func (r *localState) CanCampaign() bool {
+	return r.isInGeneration(r.log.getLastPosition().Term) && r.getConfiguration().IsVoter(r.config.Self.ReplicaID)
 }
 
 // isInGeneration reports whether the replica takes part in the generation of term.
-func (g *Group) isInGeneration(term Term) bool {
-	return !g.isFrozen && term.GetGeneration() == g.hardState.Term.GetGeneration()
+func (r *localState) isInGeneration(term Term) bool {
+	return !r.isFrozen && term.GetGeneration() == r.hardState.Term.GetGeneration()
 }

@@ -41,8 +41,8 @@ type Config struct {
 	IsConfigurationConfirmed func(voterBootIDs []identity.BootID) bool
 }
 
-// Group is one replica's part in the consensus of a group.
-type Group struct {
+// localState is what a replica has in every role. Its methods change no role.
+type localState struct {
 	config    Config
 	hardState HardState
 	log       entryLog
@@ -53,6 +53,19 @@ type Group struct {
 	// appliedIndex is the last index that was in Output.Committed or was installed.
 	appliedIndex Index
 
+	move Move
+	// isFrozen is set from Freeze until EnterGeneration.
+	isFrozen bool
+
+	// These counters span terms, so one process never uses a value twice.
+	lastSessionID identity.SessionID
+	lastReadRound uint64
+}
+
+// Group is one replica's part in the consensus of a group. It changes roles, and leaves replication to leadership.
+type Group struct {
+	localState
+
 	// leader is the leader of hardState.Term, or zero if it is unknown or suspected.
 	leader identity.Member
 	// At most one of leadership and candidacy is set. A follower has neither.
@@ -60,13 +73,6 @@ type Group struct {
 	candidacy  *candidacy
 	upstream   upstream
 	election   electionTimer
-	move       Move
-	// isFrozen is set from Freeze until EnterGeneration.
-	isFrozen bool
-
-	// These counters span terms, so one process never uses a value twice.
-	lastSessionID identity.SessionID
-	lastReadRound uint64
 
 	// outbox holds the messages of elections and the rejections of stale leaders until
 	// the next TakeOutput. Replication messages are built there and never queued.
@@ -78,7 +84,7 @@ type Group struct {
 // NewGroup returns a follower that resumes from state. A new replica starts from
 // State{HardState: HardState{IsRecovering: true}}.
 func NewGroup(config Config, state State, now time.Time) *Group {
-	g := &Group{config: config, hardState: state.HardState, log: newEntryLog(state.Checkpoint)}
+	g := &Group{localState: localState{config: config, hardState: state.HardState, log: newEntryLog(state.Checkpoint)}}
 	for _, entry := range state.Entries {
 		g.log.appendEntry(entry)
 	}
@@ -139,7 +145,7 @@ func (g *Group) GetDeadline() time.Time {
 func (g *Group) Tick(now time.Time) {
 	switch {
 	case g.leadership != nil:
-		g.expireLeaderTimers(now)
+		g.leadership.expireLeaderTimers(now)
 	case sched.IsDue(g.election.deadline, now):
 		g.startPreVote(now)
 	}
@@ -149,7 +155,7 @@ func (g *Group) Tick(now time.Time) {
 func (g *Group) HandlePeerUp(nodeID identity.NodeID, now time.Time) {
 	switch g.GetRole() {
 	case RoleLeader:
-		g.restartSessions(nodeID, g.config.Peers.GetBootID(nodeID))
+		g.leadership.restartSessions(nodeID, g.config.Peers.GetBootID(nodeID))
 	case RolePreCandidate:
 		g.expediteElection(0, now)
 	case RoleFollower, RoleCandidate:
@@ -160,7 +166,7 @@ func (g *Group) HandlePeerUp(nodeID identity.NodeID, now time.Time) {
 func (g *Group) HandlePeerDown(nodeID identity.NodeID, now time.Time) {
 	switch g.GetRole() {
 	case RoleLeader:
-		g.restartSessions(nodeID, 0)
+		g.leadership.restartSessions(nodeID, 0)
 	case RoleCandidate:
 		g.abandonBallots(nodeID, now)
 	case RoleFollower:
@@ -194,12 +200,12 @@ func (g *Group) stepDown(now time.Time) {
 	g.awaitOtherCandidates(now)
 }
 
-func (g *Group) issueSessionID() identity.SessionID {
-	g.lastSessionID++
-	return g.lastSessionID
+func (r *localState) issueSessionID() identity.SessionID {
+	r.lastSessionID++
+	return r.lastSessionID
 }
 
 // getConfiguration returns the latest configuration. The pointer is valid until the log changes.
-func (g *Group) getConfiguration() *Configuration {
-	return &g.log.getLatestConfiguration().Configuration
+func (r *localState) getConfiguration() *Configuration {
+	return &r.log.getLatestConfiguration().Configuration
 }

@@ -10,6 +10,7 @@ import (
 
 // leadership is the state of a leader. It lasts for at most one term.
 type leadership struct {
+	local *localState
 	// followers are the other members of the latest configuration, in its order.
 	followers []*follower
 	// firstIndex is the entry that starts the term.
@@ -35,6 +36,21 @@ func (l *leadership) findFollower(replicaID identity.ReplicaID) *follower {
 	return nil
 }
 
+func (l *leadership) isServing() bool { return l.local.commitIndex >= l.firstIndex }
+
+func (l *leadership) getOwnProof() diskProof {
+	if l.local.hardState.IsRecovering {
+		return l.initialProof // endRecovery clears the record before the flag
+	}
+	return proofComplete
+}
+
+// hasResponsiveQuorum is cheap while all followers respond.
+func (l *leadership) hasResponsiveQuorum() bool {
+	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
+	return !slices.ContainsFunc(l.followers, isUnresponsive) || l.hasQuorumWith(l.local.getConfiguration(), (*follower).isResponsive)
+}
+
 func (l *leadership) getDeadline() time.Time {
 	deadline := sched.GetEarlier(l.commitDeadline, l.transfer.deadline)
 	for _, f := range l.followers {
@@ -43,8 +59,7 @@ func (l *leadership) getDeadline() time.Time {
 	return deadline
 }
 
-func (g *Group) expireLeaderTimers(now time.Time) {
-	l := g.leadership
+func (l *leadership) expireLeaderTimers(now time.Time) {
 	if sched.IsDue(l.transfer.deadline, now) {
 		l.transfer = transfer{}
 	}
@@ -55,7 +70,7 @@ func (g *Group) expireLeaderTimers(now time.Time) {
 		if sched.IsDue(f.retryDeadline, now) {
 			f.retryDeadline, f.isMessageDue = time.Time{}, true
 			f.retryCount++
-			f.recordTimeout(g.config.GetRoundTripTime(f.member.NodeID), now)
+			f.recordTimeout(l.local.config.GetRoundTripTime(f.member.NodeID), now)
 		}
 	}
 }
@@ -63,9 +78,9 @@ func (g *Group) expireLeaderTimers(now time.Time) {
 func (g *Group) becomeLeader() {
 	ballots := g.candidacy.ballots
 	g.leader, g.candidacy, g.election = g.config.Self, nil, electionTimer{}
-	g.leadership = &leadership{firstIndex: g.log.getLastIndex() + 1, initialProof: g.getOwnProof()}
-	g.deriveFollowers()
-	g.appendFirstEntry(ballots)
+	g.leadership = &leadership{local: &g.localState, firstIndex: g.log.getLastIndex() + 1, initialProof: g.getOwnProof()}
+	g.leadership.deriveFollowers()
+	g.leadership.appendFirstEntry(ballots)
 }
 
 // Propose appends command, which must not change afterwards. It fails unless the
@@ -78,9 +93,9 @@ func (g *Group) Propose(command []byte) (Position, bool) {
 	return g.appendEntry(EntryCommand, command), true
 }
 
-func (g *Group) appendEntry(kind EntryKind, data []byte) Position {
-	entry := Entry{Index: g.log.getLastIndex() + 1, Term: g.hardState.Term, Kind: kind, Data: data}
-	g.log.appendEntry(entry)
+func (r *localState) appendEntry(kind EntryKind, data []byte) Position {
+	entry := Entry{Index: r.log.getLastIndex() + 1, Term: r.hardState.Term, Kind: kind, Data: data}
+	r.log.appendEntry(entry)
 	return entry.getPosition()
 }
 
@@ -88,79 +103,82 @@ func (g *Group) appendEntry(kind EntryKind, data []byte) Position {
 // state and not on the input that led to it, so no order of inputs can skip one.
 func (g *Group) advanceLeader(now time.Time, output *Output) {
 	l := g.leadership
-	g.advanceCommitIndex(now)
+	l.advanceCommitIndex(now)
 	if min(g.commitIndex, g.writes.durableIndex) >= l.firstIndex {
 		g.endRecovery()
 	}
-	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
-	if slices.ContainsFunc(l.followers, isUnresponsive) && !g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive) {
-		if g.hasQuorumWith(g.getConfiguration(), (*follower).isAnswering) {
+	if !l.hasResponsiveQuorum() {
+		if l.hasQuorumWith(g.getConfiguration(), (*follower).isAnswering) {
 			// Votes would arrive although entries do not, so the longer log would win again.
 			g.delayCandidacy(now)
 		}
 		g.stepDown(now)
 		return
 	}
-	g.advanceTransfer(now)
+	l.advanceReplication(now, output)
+}
+
+func (l *leadership) advanceReplication(now time.Time, output *Output) {
+	l.advanceTransfer(now)
 	if l.transfer.target == nil {
-		g.advanceMove()
-		g.appendRecoveryEntry()
+		l.advanceMove()
+		l.appendRecoveryEntry()
 	}
 
-	isNewReadRound := g.advanceReadRounds()
+	isNewReadRound := l.advanceReadRounds()
 	output.ConfirmedReadRound = l.reads.confirmedRound
 	isCommitDue := sched.IsDue(l.commitDeadline, now)
-	isLazy := g.config.HasLazyFollowers != nil && g.config.HasLazyFollowers() && !g.HasOpenMove()
+	isLazy := l.local.config.HasLazyFollowers != nil && l.local.config.HasLazyFollowers() && !l.local.HasOpenMove()
 	for _, f := range l.followers {
-		g.expediteCommit(f)
-		g.replicateTo(f, isNewReadRound, isCommitDue && g.isCommitIndexUnsent(f), isLazy, now, output)
+		l.local.expediteCommit(f)
+		l.replicateTo(f, isNewReadRound, isCommitDue && l.local.isCommitIndexUnsent(f), isLazy, now, output)
 	}
 	switch {
-	case !slices.ContainsFunc(l.followers, g.isCommitIndexUnsent):
+	case !slices.ContainsFunc(l.followers, l.local.isCommitIndexUnsent):
 		l.commitDeadline = time.Time{}
 	case !l.commitDeadline.IsZero():
 	case isLazy:
-		l.commitDeadline = now.Add(g.config.Limits.LazyCommitDelay)
+		l.commitDeadline = now.Add(l.local.config.Limits.LazyCommitDelay)
 	default:
-		l.commitDeadline = now.Add(g.config.Limits.CommitDelay)
+		l.commitDeadline = now.Add(l.local.config.Limits.CommitDelay)
 	}
 }
 
-func (g *Group) isCommitIndexUnsent(f *follower) bool {
-	return f.sentCommitIndex < g.commitIndex && f.hasResponded && !f.isCatchingUp
+func (r *localState) isCommitIndexUnsent(f *follower) bool {
+	return f.sentCommitIndex < r.commitIndex && f.hasResponded && !f.isCatchingUp
 }
 
-func (g *Group) advanceCommitIndex(now time.Time) {
-	if g.commitIndex == g.log.getLastIndex() {
+func (l *leadership) advanceCommitIndex(now time.Time) {
+	if l.local.commitIndex == l.local.log.getLastIndex() {
 		return
 	}
-	l, latest := g.leadership, g.log.getLatestConfiguration()
+	latest := l.local.log.getLatestConfiguration()
 	index := computeQuorumValue(&latest.Configuration, l.getMinRecoveringIndex(), func(replicaID identity.ReplicaID) (Index, diskProof) {
-		if replicaID == g.config.Self.ReplicaID {
-			return g.writes.durableIndex, g.getOwnProof()
+		if replicaID == l.local.config.Self.ReplicaID {
+			return l.local.writes.durableIndex, l.getOwnProof()
 		}
 		f := l.findFollower(replicaID)
 		return f.matchIndex, f.proof
 	})
 	// A quorum commits only entries of this term. It also commits nothing before the
 	// entry that defines it, so every commit is on a quorum of the committed configuration.
-	if index <= g.commitIndex || index < l.firstIndex || index < latest.index {
+	if index <= l.local.commitIndex || index < l.firstIndex || index < latest.index {
 		return
 	}
-	if g.commitIndex < latest.index {
+	if l.local.commitIndex < latest.index {
 		l.commitDeadline = now
 	}
-	g.commitIndex = index
+	l.local.commitIndex = index
 }
 
 // hasQuorumWith reports whether the leader and the followers for which isCounted
 // holds are a quorum of configuration, whose voters must all be current members.
-func (g *Group) hasQuorumWith(configuration *Configuration, isCounted func(*follower) bool) bool {
+func (l *leadership) hasQuorumWith(configuration *Configuration, isCounted func(*follower) bool) bool {
 	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
-		if replicaID == g.config.Self.ReplicaID {
-			return true, g.getOwnProof()
+		if replicaID == l.local.config.Self.ReplicaID {
+			return true, l.getOwnProof()
 		}
-		f := g.leadership.findFollower(replicaID)
+		f := l.findFollower(replicaID)
 		return isCounted(f), f.proof
 	})
 }

@@ -19,20 +19,20 @@ func (t recoveryTable) isSuperseded(replicaID identity.ReplicaID, lineageID iden
 }
 
 // flagIfSuperseded must follow every addition to the recovery table of a follower.
-func (g *Group) flagIfSuperseded() {
-	stored := g.getStoredHardState()
-	if !stored.IsRecovering && g.log.recoveries.isSuperseded(g.config.Self.ReplicaID, g.config.LineageID, stored.ShutdownPosition) {
-		g.hardState.IsRecovering, g.writes.recoveryEndSequence = true, 0
-		g.writes.markFlagChanged()
+func (r *localState) flagIfSuperseded() {
+	stored := r.getStoredHardState()
+	if !stored.IsRecovering && r.log.recoveries.isSuperseded(r.config.Self.ReplicaID, r.config.LineageID, stored.ShutdownPosition) {
+		r.hardState.IsRecovering, r.writes.recoveryEndSequence = true, 0
+		r.writes.markFlagChanged()
 	}
 }
 
 // getFollowerProof is getSenderProof for a response in the session of f.
-func (g *Group) getFollowerProof(f *follower, response *Message) diskProof {
+func (r *localState) getFollowerProof(f *follower, response *Message) diskProof {
 	if f.hasResponded && f.proof == proofComplete {
 		return proofComplete
 	}
-	proof := g.getSenderProof(response, f.lineageID)
+	proof := r.getSenderProof(response, f.lineageID)
 	precedesRecovery := f.recoveryIndex != noRecoveryIndex && response.MatchIndex < f.recoveryIndex
 	if proof == proofComplete && precedesRecovery && response.ShutdownPosition == (Position{}) {
 		return proofSuperseded // the follower sent response before it set its flag

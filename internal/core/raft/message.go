@@ -105,23 +105,23 @@ func (m *Message) isWellFormed() bool {
 }
 
 // newMessage returns a message from this replica to one process of another.
-func (g *Group) newMessage(kind MessageKind, to identity.Member, toBootID identity.BootID, sessionID identity.SessionID) Message {
+func (r *localState) newMessage(kind MessageKind, to identity.Member, toBootID identity.BootID, sessionID identity.SessionID) Message {
 	return Message{
-		GroupID:          g.config.GroupID,
-		From:             g.config.Self,
+		GroupID:          r.config.GroupID,
+		From:             r.config.Self,
 		To:               to,
-		FromBootID:       g.config.BootID,
+		FromBootID:       r.config.BootID,
 		ToBootID:         toBootID,
 		SessionID:        sessionID,
-		Term:             g.hardState.Term,
+		Term:             r.hardState.Term,
 		Kind:             kind,
-		IsRecovering:     g.hardState.IsRecovering,
-		ShutdownPosition: g.hardState.ShutdownPosition,
+		IsRecovering:     r.hardState.IsRecovering,
+		ShutdownPosition: r.hardState.ShutdownPosition,
 	}
 }
 
-func (g *Group) newResponse(kind MessageKind, request *Message, isRejected bool) Message {
-	response := g.newMessage(kind, request.From, request.FromBootID, request.SessionID)
+func (r *localState) newResponse(kind MessageKind, request *Message, isRejected bool) Message {
+	response := r.newMessage(kind, request.From, request.FromBootID, request.SessionID)
 	response.IsRejected = isRejected
 	return response
 }

@@ -10,9 +10,9 @@ import (
 
 // SetMove records the group's latest move, which the replica carries out whenever
 // it leads. An earlier version is ignored, and an abort cannot be withdrawn.
-func (g *Group) SetMove(move Move, _ time.Time) {
-	if move.Version > g.move.Version || move.Version == g.move.Version && move.IsAborting {
-		g.move = move
+func (r *localState) SetMove(move Move, _ time.Time) {
+	if move.Version > r.move.Version || move.Version == r.move.Version && move.IsAborting {
+		r.move = move
 	}
 }
 
@@ -24,42 +24,42 @@ func EndangersQuorum(voterCount, downCount int) bool {
 }
 
 // advanceMove appends the next configuration of the move, if the group is ready for it.
-func (g *Group) advanceMove() {
+func (l *leadership) advanceMove() {
 	// Consecutive configurations have intersecting quorums. These two conditions ensure
 	// that no log can hold a competing successor that is still able to commit.
-	latest := g.log.getLatestConfiguration()
-	if !g.IsServing() || latest.index > g.commitIndex || !latest.hasNextStep(g.move) {
+	latest := l.local.log.getLatestConfiguration()
+	if !l.isServing() || latest.index > l.local.commitIndex || !latest.hasNextStep(l.local.move) {
 		return
 	}
 	// This check precedes the plan, which allocates, because a catch-up can take minutes.
-	if learner := g.leadership.findFollower(g.move.Add.ReplicaID); learner != nil && !learner.isVoter &&
-		!g.move.IsAborting && (!learner.isHealthy() || !g.isNearTail(learner)) {
+	if learner := l.findFollower(l.local.move.Add.ReplicaID); learner != nil && !learner.isVoter &&
+		!l.local.move.IsAborting && (!learner.isHealthy() || !l.local.isNearTail(learner)) {
 		return
 	}
 	// A leader that is being removed waits in the joint configuration for a transfer.
-	if findMember(latest.Voters, g.config.Self.ReplicaID) < 0 {
+	if findMember(latest.Voters, l.local.config.Self.ReplicaID) < 0 {
 		return
 	}
-	next := latest.planNextStep(g.move)
+	next := latest.planNextStep(l.local.move)
 	// A joint configuration cannot be aborted, so it must be able to commit.
-	if next.IsJoint() && (!g.hasQuorumWith(&next, (*follower).isHealthy) || g.endangersQuorum(&next)) {
+	if next.IsJoint() && (!l.hasQuorumWith(&next, (*follower).isHealthy) || l.local.endangersQuorum(&next)) {
 		return
 	}
-	g.appendEntry(EntryConfiguration, codec.Marshal(next))
-	g.deriveFollowers()
+	l.local.appendEntry(EntryConfiguration, codec.Marshal(next))
+	l.deriveFollowers()
 }
 
 // HasOpenMove reports whether the latest configuration has a successor.
-func (g *Group) HasOpenMove() bool { return g.log.getLatestConfiguration().hasNextStep(g.move) }
+func (r *localState) HasOpenMove() bool { return r.log.getLatestConfiguration().hasNextStep(r.move) }
 
 // endangersQuorum leaves growth to placement, which knows the final size.
-func (g *Group) endangersQuorum(joint *Configuration) bool {
-	if g.move.Remove.IsZero() || g.config.IsNodeDown(g.move.Remove.NodeID) {
+func (r *localState) endangersQuorum(joint *Configuration) bool {
+	if r.move.Remove.IsZero() || r.config.IsNodeDown(r.move.Remove.NodeID) {
 		return false
 	}
 	downCount := 0
 	for _, voter := range joint.Voters {
-		if g.config.IsNodeDown(voter.NodeID) && voter != g.move.Add {
+		if r.config.IsNodeDown(voter.NodeID) && voter != r.move.Add {
 			downCount++
 		}
 	}

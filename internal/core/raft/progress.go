@@ -107,72 +107,72 @@ func (s *session) resetRetryTimer() { s.retryDeadline, s.retryCount = time.Time{
 
 // deriveFollowers makes the progress table list exactly the other members of the
 // latest configuration. No other function adds or removes a follower.
-func (g *Group) deriveFollowers() {
-	configuration := g.getConfiguration()
+func (l *leadership) deriveFollowers() {
+	configuration := l.local.getConfiguration()
 	var followers []*follower
 	for _, member := range configuration.ListMembers() {
-		if member.ReplicaID == g.config.Self.ReplicaID {
+		if member.ReplicaID == l.local.config.Self.ReplicaID {
 			continue
 		}
-		f := g.leadership.findFollower(member.ReplicaID)
+		f := l.findFollower(member.ReplicaID)
 		if f == nil {
-			f = &follower{member: member, session: g.newSession(member.NodeID, g.config.Peers.GetBootID(member.NodeID))}
+			f = &follower{member: member, session: l.local.newSession(member.NodeID, l.local.config.Peers.GetBootID(member.NodeID))}
 		}
 		f.isVoter = configuration.IsVoter(member.ReplicaID)
 		followers = append(followers, f)
 	}
-	g.leadership.followers = followers
+	l.followers = followers
 }
 
 // restartSessions replaces the sessions with nodeID. A bootID of 0 only ends them.
-func (g *Group) restartSessions(nodeID identity.NodeID, bootID identity.BootID) {
-	for _, f := range g.leadership.followers {
+func (l *leadership) restartSessions(nodeID identity.NodeID, bootID identity.BootID) {
+	for _, f := range l.followers {
 		if f.member.NodeID == nodeID {
 			if !f.isCatchingUp && f.nextIndex > max(f.acceptedIndex, f.rewindIndex)+1 {
 				f.stalledBootID = f.bootID
 			}
-			f.session = g.newSession(nodeID, bootID)
+			f.session = l.local.newSession(nodeID, bootID)
 		}
 	}
 }
 
 // newSession assumes that the follower has the whole log, until it rejects an append.
-func (g *Group) newSession(nodeID identity.NodeID, bootID identity.BootID) session {
+func (r *localState) newSession(nodeID identity.NodeID, bootID identity.BootID) session {
 	if bootID == 0 {
 		return session{}
 	}
-	s := session{sessionID: g.issueSessionID(), bootID: bootID, lineageID: g.config.Peers.GetLineageID(nodeID), recoveryIndex: noRecoveryIndex}
-	s.rewindTo(g.log.getLastIndex())
+	s := session{sessionID: r.issueSessionID(), bootID: bootID, lineageID: r.config.Peers.GetLineageID(nodeID), recoveryIndex: noRecoveryIndex}
+	s.rewindTo(r.log.getLastIndex())
 	return s
 }
 
 // isNearTail reports whether waiting for f would delay a commit only briefly.
-func (g *Group) isNearTail(f *follower) bool { return g.IsWithinMaxLag(f.matchIndex) }
+func (r *localState) isNearTail(f *follower) bool { return r.IsWithinMaxLag(f.matchIndex) }
 
 // IsWithinMaxLag reports whether the committed entries after matchIndex are in memory and have at most MaxLagBytes.
-func (g *Group) IsWithinMaxLag(matchIndex Index) bool {
-	return matchIndex >= g.log.base.Index && g.log.countBytes(matchIndex, g.commitIndex) <= g.config.Limits.MaxLagBytes
+func (r *localState) IsWithinMaxLag(matchIndex Index) bool {
+	return matchIndex >= r.log.base.Index && r.log.countBytes(matchIndex, r.commitIndex) <= r.config.Limits.MaxLagBytes
 }
 
-func (g *Group) handleAppendResponse(response *Message, now time.Time) {
-	f := g.leadership.findFollower(response.From.ReplicaID)
+func (l *leadership) handleAppendResponse(response *Message, now time.Time) {
+	f := l.findFollower(response.From.ReplicaID)
 	// A follower is ahead of this log only if it installed the checkpoint of a later leader.
-	if f == nil || response.AcceptedIndex > g.log.getLastIndex() || response.ReadRound > g.lastReadRound {
+	if f == nil || response.AcceptedIndex > l.local.log.getLastIndex() || response.ReadRound > l.local.lastReadRound {
 		return
 	}
-	f.recordResponse(response, g.getFollowerProof(f, response))
-	if f.isCatchingUp || f.acceptedIndex >= min(f.rewindIndex+1, g.log.getLastIndex()) {
+	f.recordResponse(response, l.local.getFollowerProof(f, response))
+	if f.isCatchingUp || f.acceptedIndex >= min(f.rewindIndex+1, l.local.log.getLastIndex()) {
 		f.stalledBootID = 0
 	}
 	switch {
 	case f.isCatchingUp:
-		f.handleCatchUpResponse(&g.log)
+		f.handleCatchUpResponse(&l.local.log)
 	case response.IsRejected && response.RewindCount == f.rewindCount:
-		f.handleRejection(&g.log, g.config.Limits.Retry, response.Position, now)
+		f.handleRejection(&l.local.log, l.local.config.Limits.Retry, response.Position, now)
 	default:
 		f.nextIndex = max(f.nextIndex, f.acceptedIndex+1)
 	}
-	f.hasReachedTail = f.hasReachedTail || g.isNearTail(f)
+	f.hasReachedTail = f.hasReachedTail || l.local.isNearTail(f)
 }
 
 // recordResponse merges response into s. Each field changes in one direction only,

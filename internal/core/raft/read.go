@@ -27,14 +27,14 @@ func (g *Group) StartRead(time.Time) (round uint64, ok bool) {
 // advanceReadRounds starts the requested round and confirms those that a quorum has
 // echoed. A round needs no stored read index: the output that confirms it hands out
 // everything up to the commit index, which is at least what it was at the start.
-func (g *Group) advanceReadRounds() (isNewRound bool) {
-	reads := &g.leadership.reads
+func (l *leadership) advanceReadRounds() (isNewRound bool) {
+	reads := &l.reads
 	if isNewRound = reads.isRequested; isNewRound {
-		g.lastReadRound++
-		reads.startedRound, reads.isRequested = g.lastReadRound, false
+		l.local.lastReadRound++
+		reads.startedRound, reads.isRequested = l.local.lastReadRound, false
 	}
 	if reads.confirmedRound < reads.startedRound {
-		round := g.computeReadRound(reads.startedRound, func(f *follower) uint64 { return f.readRound })
+		round := l.computeReadRound(reads.startedRound, func(f *follower) uint64 { return f.readRound })
 		reads.confirmedRound = max(reads.confirmedRound, round)
 	}
 	return isNewRound
@@ -44,7 +44,7 @@ func (g *Group) advanceReadRounds() (isNewRound bool) {
 // round of this group. isConfirmed holds for a node if, at some time after the read
 // arrived, its replica was still in the leader's term or had yet to respond in this session.
 func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
-	return g.IsServing() && g.computeReadRound(1, func(f *follower) uint64 {
+	return g.IsServing() && g.leadership.computeReadRound(1, func(f *follower) uint64 {
 		if f.hasResponded && isConfirmed(f.member.NodeID) {
 			return 1
 		}
@@ -53,12 +53,12 @@ func (g *Group) HasReadQuorum(isConfirmed func(identity.NodeID) bool) bool {
 }
 
 // computeReadRound returns the highest round that a quorum has confirmed.
-func (g *Group) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
-	return computeQuorumValue(g.getConfiguration(), minRecoveringReadRound, func(replicaID identity.ReplicaID) (uint64, diskProof) {
-		if replicaID == g.config.Self.ReplicaID {
-			return leaderRound, g.getOwnProof()
+func (l *leadership) computeReadRound(leaderRound uint64, getRound func(*follower) uint64) uint64 {
+	return computeQuorumValue(l.local.getConfiguration(), minRecoveringReadRound, func(replicaID identity.ReplicaID) (uint64, diskProof) {
+		if replicaID == l.local.config.Self.ReplicaID {
+			return leaderRound, l.getOwnProof()
 		}
-		f := g.leadership.findFollower(replicaID)
+		f := l.findFollower(replicaID)
 		return getRound(f), f.proof
 	})
 }

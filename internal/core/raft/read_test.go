@@ -14,7 +14,7 @@ func TestReadQuorumCountsOnlyFollowersThatRespondedInTheirSession(t *testing.T) 
 	require.True(t, leader.group.HasReadQuorum(isConfirmed))
 	for _, follower := range c.nodes[1:] {
 		nodeID := follower.member.NodeID
-		leader.group.restartSessions(nodeID, leader.GetBootID(nodeID))
+		leader.group.leadership.restartSessions(nodeID, leader.GetBootID(nodeID))
 	}
 	require.False(t, leader.group.HasReadQuorum(isConfirmed))
 }

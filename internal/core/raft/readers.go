@@ -25,9 +25,9 @@ func (g *Group) ExpediteCommits(nodeID identity.NodeID) (hasOutput bool) {
 }
 
 // expediteCommit also repeats a commit index that was sent in a deferrable message.
-func (g *Group) expediteCommit(f *follower) {
-	if f.promptCommitCount > 0 && max(f.commitIndex, f.promptIndex) < g.commitIndex && f.hasResponded && !f.isCatchingUp {
-		f.promptCommitCount, f.promptIndex, f.isMessageDue = f.promptCommitCount-1, g.commitIndex, true
+func (r *localState) expediteCommit(f *follower) {
+	if f.promptCommitCount > 0 && max(f.commitIndex, f.promptIndex) < r.commitIndex && f.hasResponded && !f.isCatchingUp {
+		f.promptCommitCount, f.promptIndex, f.isMessageDue = f.promptCommitCount-1, r.commitIndex, true
 	}
 }
 

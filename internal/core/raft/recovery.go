@@ -41,33 +41,33 @@ func (g *Group) TrustDisk() {
 
 // endRecovery requires that the recovery entry of this process is synced and committed. A
 // checkpoint may have superseded that entry while the leader's message was in transit.
-func (g *Group) endRecovery() {
-	if g.hardState.IsRecovering && g.log.recoveries.isSuperseded(g.config.Self.ReplicaID, g.config.LineageID, Position{}) {
+func (r *localState) endRecovery() {
+	if r.hardState.IsRecovering && r.log.recoveries.isSuperseded(r.config.Self.ReplicaID, r.config.LineageID, Position{}) {
 		return
 	}
-	g.clearRecoveringFlag()
-	if g.hardState.ShutdownPosition != (Position{}) {
-		g.hardState.ShutdownPosition = Position{}
-		g.writes.markHardStateChanged()
-		g.flagIfSuperseded()
+	r.clearRecoveringFlag()
+	if r.hardState.ShutdownPosition != (Position{}) {
+		r.hardState.ShutdownPosition = Position{}
+		r.writes.markHardStateChanged()
+		r.flagIfSuperseded()
 	}
 }
 
 // clearRecoveringFlag clears the flag on disk, and in memory once that is durable. Otherwise
 // a process crash could bring the flag back after a promotion has relied on its absence.
-func (g *Group) clearRecoveringFlag() {
-	if w := &g.writes; g.hardState.IsRecovering && w.recoveryEndSequence == 0 {
+func (r *localState) clearRecoveringFlag() {
+	if w := &r.writes; r.hardState.IsRecovering && w.recoveryEndSequence == 0 {
 		w.markFlagChanged()
 		w.recoveryEndSequence = w.hardStateSequence
 	}
 }
 
 // getSenderProof checks the sender's lineageID and the shutdown record in response against this replica's log.
-func (g *Group) getSenderProof(response *Message, lineageID identity.LineageID) diskProof {
+func (r *localState) getSenderProof(response *Message, lineageID identity.LineageID) diskProof {
 	switch {
 	case response.IsRecovering:
-		return g.log.recoveries.checkShutdownRecord(response.From.ReplicaID, response.FromBootID, response.ShutdownPosition)
-	case g.log.recoveries.isSuperseded(response.From.ReplicaID, lineageID, response.ShutdownPosition):
+		return r.log.recoveries.checkShutdownRecord(response.From.ReplicaID, response.FromBootID, response.ShutdownPosition)
+	case r.log.recoveries.isSuperseded(response.From.ReplicaID, lineageID, response.ShutdownPosition):
 		return proofSuperseded
 	default:
 		return proofComplete
@@ -76,10 +76,10 @@ func (g *Group) getSenderProof(response *Message, lineageID identity.LineageID) 
 
 func (g *Group) getOwnProof() diskProof {
 	switch {
+	case g.leadership != nil:
+		return g.leadership.getOwnProof()
 	case !g.hardState.IsRecovering:
 		return proofComplete
-	case g.leadership != nil:
-		return g.leadership.initialProof // endRecovery clears the record before the flag
 	default:
 		return g.log.recoveries.checkShutdownRecord(g.config.Self.ReplicaID, g.config.BootID, g.hardState.ShutdownPosition)
 	}
@@ -105,41 +105,41 @@ func (l *leadership) getMinRecoveringIndex() Index {
 // canEndRecovery reports whether f has synced its recovery entry and that entry is
 // committed. A quorum then holds an entry that is newer than anything f forgot, so f
 // has every entry that it acknowledged and none of its forgotten votes can win.
-func (g *Group) canEndRecovery(f *follower) bool {
-	return f.needsRecovery() && min(f.matchIndex, g.commitIndex) >= f.recoveryIndex
+func (r *localState) canEndRecovery(f *follower) bool {
+	return f.needsRecovery() && min(f.matchIndex, r.commitIndex) >= f.recoveryIndex
 }
 
 // appendFirstEntry starts the term. The entry is also the recovery entry of the leader
 // and of the voters that were recovering in ballots, which saves them a round trip.
-func (g *Group) appendFirstEntry(ballots []ballot) {
+func (l *leadership) appendFirstEntry(ballots []ballot) {
 	var recoveries []Recovery
-	if g.hardState.IsRecovering || g.hardState.ShutdownPosition != (Position{}) {
-		recoveries = append(recoveries, newRecovery(g.config.Self.ReplicaID, g.config.BootID, g.config.LineageID, g.getOwnProof()))
+	if l.local.hardState.IsRecovering || l.local.hardState.ShutdownPosition != (Position{}) {
+		recoveries = append(recoveries, newRecovery(l.local.config.Self.ReplicaID, l.local.config.BootID, l.local.config.LineageID, l.getOwnProof()))
 	}
 	for _, b := range ballots {
-		if f := g.leadership.findFollower(b.voter.ReplicaID); f != nil && f.bootID == b.bootID && b.proof.isFlagged() {
-			f.recoveryIndex = g.leadership.firstIndex
+		if f := l.findFollower(b.voter.ReplicaID); f != nil && f.bootID == b.bootID && b.proof.isFlagged() {
+			f.recoveryIndex = l.firstIndex
 			recoveries = append(recoveries, newRecovery(b.voter.ReplicaID, b.bootID, b.lineageID, b.proof))
 		}
 	}
 	if len(recoveries) == 0 {
-		g.appendEntry(EntryNoOp, nil)
+		l.local.appendEntry(EntryNoOp, nil)
 	} else {
-		g.appendEntry(EntryRecovery, codec.Marshal(recoveries))
+		l.local.appendEntry(EntryRecovery, codec.Marshal(recoveries))
 	}
 }
 
 // appendRecoveryEntry appends one entry for the followers that need one in their session.
-func (g *Group) appendRecoveryEntry() {
+func (l *leadership) appendRecoveryEntry() {
 	var recoveries []Recovery
-	for _, f := range g.leadership.followers {
+	for _, f := range l.followers {
 		if f.needsRecovery() && f.recoveryIndex == noRecoveryIndex {
-			f.recoveryIndex = g.log.getLastIndex() + 1
+			f.recoveryIndex = l.local.log.getLastIndex() + 1
 			recoveries = append(recoveries, newRecovery(f.member.ReplicaID, f.bootID, f.lineageID, f.proof))
 		}
 	}
 	if len(recoveries) > 0 {
-		g.appendEntry(EntryRecovery, codec.Marshal(recoveries))
+		l.local.appendEntry(EntryRecovery, codec.Marshal(recoveries))
 	}
 }
 

@@ -33,20 +33,20 @@ func (g *Group) GetRole() Role {
 }
 
 // GetDurableIndex returns the end of the part of the log that is on this replica's disk.
-func (g *Group) GetDurableIndex() Index { return g.writes.durableIndex }
+func (r *localState) GetDurableIndex() Index { return r.writes.durableIndex }
 
 // GetTerm returns the current term, which may not be durable yet.
-func (g *Group) GetTerm() Term { return g.hardState.Term }
+func (r *localState) GetTerm() Term { return r.hardState.Term }
 
 // GetLeader returns the leader of the current term, or zero if it is unknown or suspected.
 func (g *Group) GetLeader() identity.Member { return g.leader }
 
 // IsRecovering returns HardState.IsRecovering.
-func (g *Group) IsRecovering() bool { return g.hardState.IsRecovering }
+func (r *localState) IsRecovering() bool { return r.hardState.IsRecovering }
 
 // IsServing reports whether the replica is a leader that has committed an entry of its term.
 func (g *Group) IsServing() bool {
-	return g.leadership != nil && g.commitIndex >= g.leadership.firstIndex
+	return g.leadership != nil && g.leadership.isServing()
 }
 
 // IsTransferring reports whether the replica is a leader that refuses proposals for a transfer.
@@ -58,34 +58,34 @@ func (g *Group) IsTransferring() bool {
 func (g *Group) GetTransferDeadline() time.Time { return g.leadership.transfer.deadline }
 
 // GetCommitIndex returns the highest index that the replica knows to be committed.
-func (g *Group) GetCommitIndex() Index { return g.commitIndex }
+func (r *localState) GetCommitIndex() Index { return r.commitIndex }
 
 // GetLastIndex returns the index of the last entry, or 0 for an empty replica.
-func (g *Group) GetLastIndex() Index { return g.log.getLastIndex() }
+func (r *localState) GetLastIndex() Index { return r.log.getLastIndex() }
 
 // GetLastPosition returns the position of the last entry, or zero for an empty replica.
-func (g *Group) GetLastPosition() Position { return g.log.getLastPosition() }
+func (r *localState) GetLastPosition() Position { return r.log.getLastPosition() }
 
 // GetEntriesAfter returns the entries in memory that follow index. The result aliases the log.
-func (g *Group) GetEntriesAfter(index Index) []Entry {
-	lastIndex := g.log.getLastIndex()
-	return g.log.getEntries(min(max(index, g.log.base.Index), lastIndex), lastIndex)
+func (r *localState) GetEntriesAfter(index Index) []Entry {
+	lastIndex := r.log.getLastIndex()
+	return r.log.getEntries(min(max(index, r.log.base.Index), lastIndex), lastIndex)
 }
 
 // GetConfiguration returns the configuration in effect, which may be uncommitted.
-func (g *Group) GetConfiguration() Configuration { return *g.getConfiguration() }
+func (r *localState) GetConfiguration() Configuration { return *r.getConfiguration() }
 
 // GetCommittedConfiguration returns the configuration at the commit index.
-func (g *Group) GetCommittedConfiguration() Configuration {
-	return g.log.getConfigurationAt(g.commitIndex)
+func (r *localState) GetCommittedConfiguration() Configuration {
+	return r.log.getConfigurationAt(r.commitIndex)
 }
 
 // GetLogBytes returns the memory that the entries occupy, with a fixed overhead for each.
-func (g *Group) GetLogBytes() int64 { return g.log.countBytes(0, g.log.getLastIndex()) }
+func (r *localState) GetLogBytes() int64 { return r.log.countBytes(0, r.log.getLastIndex()) }
 
 // CountLogBytes is GetLogBytes for the entries in (afterIndex, lastIndex].
-func (g *Group) CountLogBytes(afterIndex, lastIndex Index) int64 {
-	return g.log.countBytes(afterIndex, lastIndex)
+func (r *localState) CountLogBytes(afterIndex, lastIndex Index) int64 {
+	return r.log.countBytes(afterIndex, lastIndex)
 }
 
 // CountHealthyVoters counts the healthy voters of a leader, and the leader unless it is recovering. It is 0 on other replicas.
@@ -109,7 +109,7 @@ func (g *Group) CountHealthyVoters() int {
 // healthy followers on the nodes for which isEligible holds.
 func (g *Group) HasHealthyQuorum(isEligible func(identity.NodeID) bool) bool {
 	return g.leadership != nil &&
-		g.hasQuorumWith(g.getConfiguration(), func(f *follower) bool { return f.isHealthy() && isEligible(f.member.NodeID) })
+		g.leadership.hasQuorumWith(g.getConfiguration(), func(f *follower) bool { return f.isHealthy() && isEligible(f.member.NodeID) })
 }
 
 // FollowerStatus is what a leader knows about another member in the current session.

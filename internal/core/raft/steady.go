@@ -11,12 +11,7 @@ func IsSteady(g *Group) bool {
 		return false
 	}
 	l := g.leadership
-	return l == nil || g.IsServing() && l.transfer.target == nil && hasResponsiveQuorum(g)
-}
-
-func hasResponsiveQuorum(g *Group) bool {
-	isUnresponsive := func(f *follower) bool { return !f.isResponsive() }
-	return !slices.ContainsFunc(g.leadership.followers, isUnresponsive) || g.hasQuorumWith(g.getConfiguration(), (*follower).isResponsive)
+	return l == nil || g.IsServing() && l.transfer.target == nil && l.hasResponsiveQuorum()
 }
 
 // IsRoutine reports whether message keeps g steady: an append of commands from its leader, or a response in an established session.

@@ -24,7 +24,7 @@ func (g *Group) Step(message *Message, now time.Time) (isStale bool) {
 	case MessageAppend, MessageCatchUp, MessageTimeoutNow:
 		g.handleAppend(message, now)
 	case MessageAppendResponse:
-		g.handleAppendResponse(message, now)
+		g.leadership.handleAppendResponse(message, now)
 	case MessagePreVote:
 		g.handlePreVote(message, now)
 	case MessageVote:

@@ -32,13 +32,13 @@ func (g *Group) TransferLeadership(target identity.ReplicaID, roundTripTime time
 	}
 	timeout := g.GetTransferTimeout(roundTripTime)
 	g.leadership.transfer = transfer{target: f, deadline: now.Add(timeout), phaseTimeout: timeout, startIndex: g.log.getLastIndex()}
-	g.advanceTransfer(now)
+	g.leadership.advanceTransfer(now)
 	return true
 }
 
 // GetTransferTimeout returns the time for each phase of a transfer over a link with roundTripTime.
-func (g *Group) GetTransferTimeout(roundTripTime time.Duration) time.Duration {
-	return g.config.Limits.TransferTimeout + 2*roundTripTime
+func (r *localState) GetTransferTimeout(roundTripTime time.Duration) time.Duration {
+	return r.config.Limits.TransferTimeout + 2*roundTripTime
 }
 
 // Resign makes a leader step down, if its followers on eligible nodes are a quorum. Its pre-vote
@@ -59,8 +59,8 @@ func (g *Group) Resign(isEligible func(identity.NodeID) bool, now time.Time) boo
 	return canBeReplaced
 }
 
-func (g *Group) advanceTransfer(now time.Time) {
-	switch t := &g.leadership.transfer; {
+func (l *leadership) advanceTransfer(now time.Time) {
+	switch t := &l.transfer; {
 	case t.target == nil:
 	case !t.target.isHealthy():
 		*t = transfer{}
@@ -69,23 +69,23 @@ func (g *Group) advanceTransfer(now time.Time) {
 	}
 }
 
-func (g *Group) isTimeoutNowDue(f *follower) bool {
-	t := &g.leadership.transfer
-	return t.target == f && min(f.matchIndex, g.commitIndex) == g.log.getLastIndex() && (!t.hasSentTimeoutNow || f.isMessageDue)
+func (l *leadership) isTimeoutNowDue(f *follower) bool {
+	t := &l.transfer
+	return t.target == f && min(f.matchIndex, l.local.commitIndex) == l.local.log.getLastIndex() && (!t.hasSentTimeoutNow || f.isMessageDue)
 }
 
 // reachesQuorum reports whether the links to a majority of the voters are up. Otherwise the
 // election of a transfer's target, which has no pre-vote, would only depose the leader.
-func (g *Group) reachesQuorum() bool {
-	return g.ReachesQuorumOf(func(identity.NodeID) bool { return true })
+func (r *localState) reachesQuorum() bool {
+	return r.ReachesQuorumOf(func(identity.NodeID) bool { return true })
 }
 
 // ReachesQuorumOf reports whether the voters on eligible nodes to which a link is up, this one included, are a majority.
-func (g *Group) ReachesQuorumOf(isEligible func(identity.NodeID) bool) bool {
-	configuration := g.getConfiguration()
+func (r *localState) ReachesQuorumOf(isEligible func(identity.NodeID) bool) bool {
+	configuration := r.getConfiguration()
 	members := configuration.ListMembers()
 	return hasQuorum(configuration, func(replicaID identity.ReplicaID) (bool, diskProof) {
 		voter := members[findMember(members, replicaID)]
-		return isEligible(voter.NodeID) && (voter == g.config.Self || g.config.Peers.GetBootID(voter.NodeID) != 0), proofComplete
+		return isEligible(voter.NodeID) && (voter == r.config.Self || r.config.Peers.GetBootID(voter.NodeID) != 0), proofComplete
 	})
 }
