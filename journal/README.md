@@ -119,6 +119,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Security from one secret](security-from-one-secret.md)
 - [ACLs](acls.md)
 - [Client certificates and tokens](certificates-and-tokens.md)
+- [The consumer protocol](consumer-protocol.md)
 - [Where commands retry and wait](admin-client.md)
 - [The record format of append and read](append-and-read.md)
 - [Commands while a node is paused](silent-brokers.md)

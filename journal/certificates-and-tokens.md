@@ -15,11 +15,15 @@ Companies already identify their services, with certificates or an OAuth issuer.
 | The expiry | The next request resets the connection, as in Kafka | Closing at the expiry: Java and franz-go re-authenticate only before their next request, so idle connections would be lost |
 | A certificate on the Kafka listener | Refused in the handshake, which names no authority | Naming them: Java and Go then send no certificate of another authority, and see only a disconnect. A login without permissions for an unknown user: it would reveal the brokers |
 | A certificate on the admin listener | Checked by the handler, and the handshake names the authorities | The Kafka listener's way: a browser would offer all its certificates, and an alert has no text |
+| The clock | The cluster time. While that is unknown, a refusal for dates is retriable | The local clock, which came first: in the audit, one stepped clock refused valid tokens with a fatal error |
 | A certificate and SASL | SASL wins, before the first other request | Refusing SASL: Kafka permits both |
 
 ## Measurements
 
 `BenchmarkLogin`, one run on a busy machine: 0.20 ms to check a P-256 certificate, which the Kafka listener does twice per connection, and 0.08 ms for an RS256 token.
 A request on such a connection costs one more reading of the clock.
+
+One run of `TestClientsUseCertificatesAndTokensDuringRebuilds` failed: a removed node closed a connection in the millisecond in which librdkafka 2.14's timer began
+its re-authentication. The client then queued its handshake without a socket, and waited 60 s. No record was lost. With tokens of 20 s the test meets that instant far more often than a deployment does.
 
 Java 4.4 needs jose4j on its class path for `OAUTHBEARER`. It reports the alert as `SslAuthenticationException: Failed to process post-handshake messages`.

@@ -104,9 +104,9 @@ func callConsumerGroup(
 }
 
 func formatConsumerGroups(groups ...admin.ConsumerGroupSummary) string {
-	rows := [][]any{{"NAME", "STATE", "GENERATION", "MEMBERS", "TYPE", "PROTOCOL"}}
+	rows := [][]any{{"NAME", "STATE", "GENERATION", "MEMBERS", "TYPE", "PROTOCOL", "GROUP_PROTOCOL"}}
 	for _, group := range groups {
-		rows = append(rows, []any{group.Name, group.State, group.Generation, group.MemberCount, group.ProtocolType, group.Protocol})
+		rows = append(rows, []any{group.Name, group.State, group.Generation, group.MemberCount, group.ProtocolType, group.Protocol, group.Type})
 	}
 	return formatTable(rows)
 }

@@ -29,7 +29,7 @@ func TestConsumerGroupCommandsShowLagAndDelete(t *testing.T) {
 	require.NoError(t, consumer.CommitRecords(ctx, consumer.PollRecords(ctx, 1).Records()...))
 
 	description := shell.requireExit(exitSuccess, "consumer-group describe billing").stdout
-	require.Regexp(t, `\nbilling +Stable +1 +1 +consumer +cooperative-sticky\n`, description)
+	require.Regexp(t, `\nbilling +Stable +1 +1 +consumer +cooperative-sticky +classic\n`, description)
 	require.Regexp(t, `\ninvoicer-\S+ +- +invoicer +127.0.0.1 +2\n`, description)
 	require.Regexp(t, `\nevents +0 +1 +3 +2 +invoicer-\S+\nevents +1 +- +0 +0 +invoicer-\S+\n\ntotal lag: 2\n`, description)
 	require.Contains(t, shell.requireExit(exitFailure, "consumer-group delete billing").stderr, "has members")

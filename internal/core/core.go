@@ -344,12 +344,13 @@ func (c *Core) Start() error {
 		Logger:    environment.Logger,
 	})
 	c.Groups = coordinator.NewService(coordinator.Config{
-		Loop:   environment.Loop,
-		Logger: environment.Logger,
-		Clock:  c.Clock,
-		Router: c.Router,
-		Host:   c.Host,
-		Agent:  c.Agent,
+		Scheduler: environment.Scheduler,
+		Loop:      environment.Loop,
+		Logger:    environment.Logger,
+		Clock:     c.Clock,
+		Router:    c.Router,
+		Host:      c.Host,
+		Agent:     c.Agent,
 	})
 	c.Transactions = transaction.NewService(transaction.Config{
 		Loop:   environment.Loop,

@@ -23,9 +23,11 @@ type ConsumerGroupList struct {
 // ConsumerGroupSummary describes a consumer group without its members and offsets.
 type ConsumerGroupSummary struct {
 	Name string `json:"name"`
-	// State is Kafka's name: Empty, PreparingRebalance, CompletingRebalance or Stable.
+	// Type is the group's protocol: classic or consumer.
+	Type string `json:"type"`
+	// State is Kafka's name: Empty, PreparingRebalance, CompletingRebalance, Assigning, Reconciling or Stable.
 	State string `json:"state"`
-	// Generation increases by one with each rebalance.
+	// Generation increases with each rebalance.
 	Generation   int32  `json:"generation"`
 	ProtocolType string `json:"protocol_type"`
 	Protocol     string `json:"protocol"`

@@ -42,7 +42,7 @@ func (s *server) listConsumerGroups(request *http.Request) (ConsumerGroupList, e
 
 func summarizeConsumerGroup(group coordinator.Summary) ConsumerGroupSummary {
 	return ConsumerGroupSummary{
-		Name: group.Name, State: group.State.String(), Generation: group.Generation,
+		Name: group.Name, Type: group.GetType(), State: group.State.String(), Generation: group.Generation,
 		ProtocolType: group.ProtocolType, Protocol: group.Protocol, MemberCount: group.MemberCount,
 	}
 }

@@ -212,6 +212,7 @@ declare namespace api {
 
   interface ConsumerGroup {
     name: string;
+    type: string;
     state: string;
     generation: number;
     protocol: string;

@@ -113,7 +113,7 @@ func (c *connection) abandonQueuedChanges() {
 
 // isConsumerAPI reports whether consumers send key to their coordinator. They retry NOT_COORDINATOR.
 func isConsumerAPI(key kmsg.Key) bool {
-	return slices.Contains([]kmsg.Key{kmsg.OffsetCommit, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup}, key)
+	return slices.Contains([]kmsg.Key{kmsg.OffsetCommit, kmsg.OffsetFetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.ConsumerGroupHeartbeat}, key)
 }
 
 // disconnectIfSuspected reports whether changes are refused. It then ends the connection after the

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,9 +17,6 @@ import (
 // maxClientMetadataAge is the longest default refresh interval of a client, which is sarama's.
 const maxClientMetadataAge = 10 * time.Minute
 
-// classicGroupType is the type of every group.
-const classicGroupType = "classic"
-
 // listGroups returns all groups or none. A client asks every broker of one Metadata response
 // and combines the answers, so dividing the groups by coordinator would lose those that move
 // between two answers. Some clients do not remove duplicates, so normally only one node lists.
@@ -33,27 +29,30 @@ func (g *groupCall) listGroups(request *kmsg.ListGroupsRequest) kmsg.Response {
 	if !isCurrent && shardIDs == nil {
 		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
 	}
-	if len(request.TypesFilter) > 0 && !slices.ContainsFunc(request.TypesFilter, func(name string) bool { return strings.EqualFold(name, classicGroupType) }) {
-		return response
-	}
-	isSelected := map[string]bool{}
-	for _, state := range request.StatesFilter {
-		isSelected[strings.ToLower(state)] = true
-	}
+	isStateSelected, isTypeSelected := newNameFilter(request.StatesFilter), newNameFilter(request.TypesFilter)
 	for _, shardID := range shardIDs {
 		result, err := g.executeRequest(coordinator.Request{List: &coordinator.List{ShardID: shardID}})
 		if err != nil {
 			return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorNotAvailable.Code}
 		}
 		for _, group := range result.Groups {
-			if state := group.State.String(); (len(isSelected) == 0 || isSelected[strings.ToLower(state)]) && g.call.mayList(access.DescribeGroup, group.Name) {
+			if state := group.State.String(); isStateSelected(state) && isTypeSelected(group.GetType()) && g.call.mayList(access.DescribeGroup, group.Name) {
 				response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
-					Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state, GroupType: classicGroupType,
+					Group: group.Name, ProtocolType: group.ProtocolType, GroupState: state, GroupType: group.GetType(),
 				})
 			}
 		}
 	}
 	return response
+}
+
+// newNameFilter ignores letter case. Without names it selects all.
+func newNameFilter(names []string) func(string) bool {
+	isSelected := map[string]bool{}
+	for _, name := range names {
+		isSelected[strings.ToLower(name)] = true
+	}
+	return func(name string) bool { return len(isSelected) == 0 || isSelected[strings.ToLower(name)] }
 }
 
 // isListGroupsDelegated reports whether an older node lists the groups, and no recent Metadata has omitted it.

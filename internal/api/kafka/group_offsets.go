@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/service/access"
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 	"github.com/churnlog/churnlog/internal/core/service/coordinator"
 )
 
@@ -79,7 +80,11 @@ func (g *groupCall) executeCommit(request *kmsg.OffsetCommitRequest, findTransac
 	if errors.Is(err, metadata.ErrStale) {
 		response, err = g.tryCommit(request, g.syncResolver(), findTransaction)
 	}
-	code := g.reportError(err, append(overrides, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})...)
+	staleEpoch := errorMapping{consumergroup.ErrStaleEpoch, kerr.StaleMemberEpoch}
+	if findTransaction != nil { // producers do not know that code
+		staleEpoch.kind = kerr.IllegalGeneration
+	}
+	code := g.reportError(err, append(overrides, staleEpoch, errorMapping{coordinator.ErrLimitExceeded, kerr.InvalidCommitOffsetSize})...)
 	for _, topic := range response.Topics {
 		for index := range topic.Partitions {
 			topic.Partitions[index].ErrorCode = cmp.Or(code, topic.Partitions[index].ErrorCode)

@@ -18,6 +18,7 @@ var workloadFactories = []func(*simulation) workload{
 	newReadWorkload,
 	newIdleReadWorkload,
 	newConsumerWorkload,
+	newEpochGroupWorkload,
 	newRemoteWorkload,
 	newCompactionWorkload,
 	newACLWorkload,

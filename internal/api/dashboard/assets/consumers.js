@@ -14,6 +14,7 @@ const GROUP_COLUMNS = [
     render: (group) => createLink("consumers", formatNameFilter(group.name), group.name),
   },
   STATE_COLUMN,
+  { title: "Protocol", getValue: (group) => group.type },
   { title: "Assignor", getValue: (group) => group.protocol },
   { title: "Members", isNumeric: true, getValue: (group) => group.member_count },
   { title: "Generation", isNumeric: true, getValue: (group) => group.generation },

@@ -1,4 +1,5 @@
-// Package coordinator implements Kafka's classic consumer groups and their offsets.
+// Package coordinator implements Kafka's classic consumer groups and their offsets. It also
+// replicates the groups of package consumergroup, whose members use the newer protocol.
 //
 // A hash of its name assigns a consumer group to one shard, which is a Raft group of
 // the internal topic metadata.CoordinatorTopicName. The package has three layers:

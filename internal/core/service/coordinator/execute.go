@@ -56,6 +56,10 @@ func (s *Service) sendRequest(request Request, deadline time.Time, done responde
 		done(Response{}, err)
 		return
 	}
+	if request.ConsumerHeartbeat != nil && !view.Supports(version.ConsumerProtocol) {
+		done(Response{}, fmt.Errorf("%w: %w", view.ClusterVersion.CheckSupport(version.ConsumerProtocol), errcode.ErrUnavailable))
+		return
+	}
 	if !view.Supports(version.ShardShares) {
 		request.UserName = ""
 	}

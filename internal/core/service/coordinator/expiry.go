@@ -64,13 +64,13 @@ func (g *group) isExpired(unixMillis int64) bool {
 	if len(g.Offsets) == 0 {
 		retention = unusedGroupRetention
 	}
-	return g.State == StateEmpty && len(g.Pending) == 0 && unixMillis-g.ActiveUnixMillis >= retention.Milliseconds()
+	return g.countMembers() == 0 && len(g.Pending) == 0 && unixMillis-g.ActiveUnixMillis >= retention.Milliseconds()
 }
 
 func (m *Machine) applyExpiry(e *expiry, unixMillis int64) {
 	m.transactions.AdvanceTime(unixMillis)
 	for _, scan := range e.Scans {
-		if g, _ := m.getGroup(scan.Group); g.State == StateStable && g.Generation == scan.Generation {
+		if g, _ := m.getGroup(scan.Group); g.hasSettledSubscriptions() && g.Generation == scan.Generation {
 			_ = m.changeGroup(g.Name, 0, 0, func(g *group, _ int) error { // the change returns no error
 				g.applyScan(&scan, unixMillis)
 				return nil

@@ -23,7 +23,8 @@ var reserveMethod = forward.LeaderMethod[fence.Scope, fence.Ticket]{Name: "coord
 
 // IsChange reports whether r can modify its group.
 func (r *Request) IsChange() bool {
-	return r.CommitOffsets != nil || r.DeleteOffsets != nil || r.Delete != nil || r.Join != nil || r.Sync != nil || r.Leave != nil
+	return r.CommitOffsets != nil || r.DeleteOffsets != nil || r.Delete != nil || r.Join != nil || r.Sync != nil || r.Leave != nil ||
+		r.ConsumerHeartbeat != nil && r.ConsumerHeartbeat.MayChange
 }
 
 // getScope returns what r changes, or false if it only reads. The parts are partition IDs or
@@ -37,6 +38,8 @@ func (r *Request) getScope() (scope fence.Scope, isChange bool) {
 		}
 	case r.Join != nil, r.Sync != nil, r.Leave != nil:
 		scope.Parts = []uint64{xxhash.Sum64String(cmp.Or(r.Sender.InstanceID, r.Sender.MemberID))}
+	case r.ConsumerHeartbeat != nil: // it may omit the instance ID
+		scope.Parts = []uint64{xxhash.Sum64String(r.Sender.MemberID)}
 	}
 	slices.Sort(scope.Parts)
 	return scope, r.IsChange()

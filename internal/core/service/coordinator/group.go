@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 )
 
 // group is the replicated state of one consumer group.
@@ -32,6 +34,8 @@ type group struct {
 	Pending []pendingOffset `cbor:"80,keyasint,omitempty"`
 	// Unsubscribed has at most one element per offset, sorted by PartitionID. It is replaced and never modified.
 	Unsubscribed []unsubscribedOffset `cbor:"120,keyasint,omitempty"`
+	// Consumers, unless nil, replaces Members, and Generation is its epoch. It needs version.ConsumerProtocol.
+	Consumers *consumergroup.Group `cbor:"150,keyasint,omitzero"`
 
 	// The sums of the sizes of Members, Offsets and Pending.
 	memberBytes, offsetBytes, pendingBytes int
@@ -72,12 +76,12 @@ func (m *member) hasProtocols(protocols []Protocol) bool {
 
 // getSizeBytes omits Protocol and LeaderID, which repeat strings of a member.
 func (g *group) getSizeBytes() int {
-	return groupOverheadBytes + len(g.Name) + len(g.OwnerName) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes + g.pendingBytes
+	return groupOverheadBytes + len(g.Name) + len(g.OwnerName) + len(g.ProtocolType) + g.memberBytes + g.offsetBytes + g.pendingBytes + g.Consumers.GetSizeBytes()
 }
 
 func (g *group) clone() *group {
 	cloned := *g
-	cloned.Members, cloned.Offsets = slices.Clone(g.Members), slices.Clone(g.Offsets)
+	cloned.Members, cloned.Offsets, cloned.Consumers = slices.Clone(g.Members), slices.Clone(g.Offsets), g.Consumers.Clone()
 	return &cloned
 }
 

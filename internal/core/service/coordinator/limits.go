@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 )
 
 // Limits of requests and groups. Those that Kafka has too equal its defaults.
@@ -13,7 +15,7 @@ const (
 	// member ID, instance ID or client ID.
 	MaxNameBytes           = 1024
 	MaxOffsetMetadataBytes = 4096
-	MaxMemberCount         = 2000
+	MaxMemberCount         = consumergroup.MaxMemberCount
 	MinSessionTimeout      = 6 * time.Second
 	MaxSessionTimeout      = 30 * time.Minute
 
@@ -61,6 +63,8 @@ func (r *Request) validate() error {
 		return fmt.Errorf("%w: join without a member ID", errcode.ErrInvalidArgument)
 	case r.Join != nil:
 		return r.Join.Member.validate()
+	case r.ConsumerHeartbeat != nil:
+		return r.validateConsumerHeartbeat()
 	case r.Sync != nil:
 		return checkSize("assignment", sumSizes(r.Sync.Assignments, (*Assignment).getSizeBytes), maxGroupBytes)
 	case r.CommitOffsets != nil:
@@ -68,6 +72,12 @@ func (r *Request) validate() error {
 	default:
 		return nil
 	}
+}
+
+func (r *Request) validateConsumerHeartbeat() error {
+	h := &r.ConsumerHeartbeat.Heartbeat
+	return cmp.Or(h.Validate(consumergroup.Sender(r.Sender)), validateNames(h.Client.ID, h.Client.Host, h.Client.RackID), validateNames(h.Subscription.Topics...),
+		checkSize("subscription", h.Subscription.GetSizeBytes(), maxGroupBytes))
 }
 
 func (s *MemberSettings) validate() error {

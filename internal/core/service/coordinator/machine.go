@@ -36,6 +36,8 @@ type command struct {
 
 	Registry *registry.Command   `cbor:"80,keyasint,omitzero"`
 	Marker   *participant.Marker `cbor:"81,keyasint,omitzero"`
+
+	ConsumerUpdate *consumerUpdate `cbor:"150,keyasint,omitzero"`
 }
 
 func (c command) encode(now time.Time) []byte {
@@ -111,6 +113,8 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
 		}
 	case c.Transition != nil:
 		err = m.changeMembership(c.Transition.Group, c.UnixMillis, 0, func(g *group, _ int) error { return g.applyTransition(term, c.Transition) })
+	case c.ConsumerUpdate != nil:
+		err = m.applyConsumerUpdate(term, c.ConsumerUpdate, c.UnixMillis)
 	case c.Expiry != nil:
 		m.applyExpiry(c.Expiry, c.UnixMillis)
 	case c.Registry != nil:
@@ -126,6 +130,7 @@ func (m *Machine) Apply(term uint64, encoded []byte) statemachine.Result {
 var errUnknownOperation = fmt.Errorf("%w: no known operation is set", errcode.ErrInvalidArgument)
 
 func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
+	g, _ := m.getGroup(r.Group)
 	switch err := r.validate(); {
 	case err != nil:
 		return err
@@ -137,6 +142,8 @@ func (m *Machine) applyRequest(r *Request, unixMillis int64) error {
 		return m.changeGroup(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyCommit(r.Sender, r.CommitOffsets.Offsets, freeBytes)
 		}))
+	case r.ConsumerHeartbeat != nil, g.hasConsumers() && (r.Join != nil || r.Leave != nil):
+		return m.applyConsumerRequest(r, unixMillis)
 	case r.Join != nil:
 		return m.changeMembership(r.Group, unixMillis, m.getReservedBytes(r), m.limitToShare(r, func(g *group, freeBytes int) error {
 			return g.applyJoin(r.Sender, r.Join, freeBytes)
@@ -162,8 +169,8 @@ func (m *Machine) applyDeletion(r *Request, unixMillis int64) error {
 		})
 	case r.Delete == nil:
 		return errUnknownOperation
-	case g.State != StateEmpty:
-		return fmt.Errorf("%w: %q has %d, which must stop first", ErrGroupNotEmpty, r.Group, len(g.Members))
+	case g.countMembers() > 0:
+		return fmt.Errorf("%w: %q has %d, which must stop first", ErrGroupNotEmpty, r.Group, g.countMembers())
 	case len(g.Pending) > 0:
 		return fmt.Errorf("%w: %q has offsets in an open transaction, which must end first", ErrGroupNotEmpty, r.Group)
 	default:
@@ -198,7 +205,7 @@ func (m *Machine) changeGroup(name string, unixMillis int64, reservedBytes int, 
 	if err := change(g, max(limitBytes-g.getSizeBytes(), 0)); err != nil {
 		return err
 	}
-	if !exists && g.State == StateEmpty && len(g.Offsets)+len(g.Pending) == 0 {
+	if !exists && g.countMembers() == 0 && len(g.Offsets)+len(g.Pending) == 0 {
 		return nil
 	}
 	g.ActiveUnixMillis = max(g.ActiveUnixMillis, unixMillis)

@@ -38,7 +38,7 @@ func (g *group) applyJoin(sender Sender, join *Join, freeBytes int) error {
 	if g.LeaderID == previous.ID {
 		g.LeaderID = joined.ID
 	}
-	g.ProtocolType = join.ProtocolType
+	g.ProtocolType, g.Consumers = join.ProtocolType, nil
 	g.putMember(joined)
 	if current == nil || !g.keepsGeneration(&previous, &joined) {
 		g.startRebalance()

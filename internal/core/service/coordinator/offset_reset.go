@@ -11,6 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
@@ -218,7 +219,7 @@ func (g *groupReset) confirmReset(proceed func()) {
 func (g *groupReset) commitOffsets(described Response, offsets []Offset) {
 	sender := Sender{Generation: NoGeneration}
 	if len(described.Members) > 0 {
-		sender = Sender{MemberID: described.Members[0].ID, Generation: described.Group.Generation}
+		sender = Sender{MemberID: described.Members[0].ID, Generation: cmp.Or(described.Members[0].Epoch, described.Group.Generation)}
 	}
 	g.Execute(Request{Group: g.name, Sender: sender, CommitOffsets: &CommitOffsets{Offsets: offsets}}, func(_ Response, err error) {
 		switch {
@@ -227,7 +228,7 @@ func (g *groupReset) commitOffsets(described Response, offsets []Offset) {
 			g.hasCommittedWhileEmpty = len(described.Members) == 0
 			g.config.Logger.Warn("lowered committed offsets to the ends of restored or recovered partitions", "group", g.name, "offset_count", len(offsets))
 			g.inspectGroup()
-		case errors.Is(err, ErrRebalanceInProgress), errors.Is(err, ErrIllegalGeneration), errors.Is(err, ErrUnknownMember):
+		case errors.Is(err, ErrRebalanceInProgress), errors.Is(err, ErrIllegalGeneration), errors.Is(err, ErrUnknownMember), errors.Is(err, consumergroup.ErrStaleEpoch):
 			g.evictMembers(described.Members)
 		default:
 			g.done(err)

@@ -24,7 +24,7 @@ func sortCommit(offsets []Offset) []Offset {
 }
 
 func (g *group) applyCommit(sender Sender, offsets []Offset, freeBytes int) error {
-	if err := g.checkCommitter(sender); err != nil {
+	if err := g.checkCommitter(sender, offsets); err != nil {
 		return err
 	}
 	offsets = sortCommit(offsets)
@@ -72,7 +72,10 @@ func (g *group) storeOffsets(offsets []Offset) {
 
 // checkCommitter accepts a member in StateJoining, which commits before it gives up its
 // partitions, but not in StateSyncing, where the generation has no assignment yet.
-func (g *group) checkCommitter(sender Sender) error {
+func (g *group) checkCommitter(sender Sender, offsets []Offset) error {
+	if g.hasConsumers() {
+		return g.checkConsumerCommit(sender, offsets)
+	}
 	if sender.Generation < 0 && g.State == StateEmpty {
 		return nil
 	}

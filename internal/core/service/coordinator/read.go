@@ -9,6 +9,8 @@ var errJoinSuperseded = fmt.Errorf("the next rebalance has started: %w", ErrPend
 // nothing. A Join or Sync is assumed to be applied. The response is valid until the next command.
 func (m *Machine) Read(request *Request) (Response, error) {
 	switch g, exists := m.getGroup(request.Group); {
+	case request.ConsumerHeartbeat != nil, g.hasConsumers() && (request.Heartbeat != nil || request.Join != nil || request.Sync != nil):
+		return g.readConsumerResult(request)
 	case request.Heartbeat != nil:
 		return Response{}, g.checkHeartbeat(request.Sender)
 	case request.Join != nil:
@@ -23,6 +25,8 @@ func (m *Machine) Read(request *Request) (Response, error) {
 		return Response{}, errUnknownOperation
 	case !exists:
 		return Response{}, fmt.Errorf("%w: %q", ErrGroupNotFound, request.Group)
+	case request.Describe.SelectsConsumers:
+		return Response{Group: g.summarize(), Consumers: g.Consumers}, nil
 	default:
 		return Response{Group: g.summarize(), Members: g.describeMembers()}, nil
 	}

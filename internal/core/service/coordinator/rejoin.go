@@ -44,7 +44,7 @@ func (l *shardLeader) takeOrphan(g *group, request *Request) (memberIDs []string
 // cooperative consumer would not notice its eviction, and would keep its position through an offset reset.
 // It returns the command.DepartureCount for request.
 func (l *shardLeader) recordDeparture(request *Request) (departureCount int) {
-	if g, _ := l.machine.getGroup(request.Group); g.findMember(request.Sender.MemberID) == nil {
+	if g, _ := l.machine.getGroup(request.Group); g.findMember(request.Sender.MemberID) == nil && g.Consumers.FindMember(request.Sender.MemberID) == nil {
 		return 0
 	}
 	l.refuseRejoins([]uint64{request.hashMemberID()})

@@ -6,6 +6,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/data/participant"
 	"github.com/churnlog/churnlog/internal/core/peer/fence"
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 )
 
 // NoGeneration is the generation of a Sender that commits offsets without being a member.
@@ -41,6 +42,8 @@ type Request struct {
 	Describe      *Describe      `cbor:"12,keyasint,omitzero"`
 	Delete        *Delete        `cbor:"13,keyasint,omitzero"`
 	List          *List          `cbor:"14,keyasint,omitzero"`
+	// ConsumerHeartbeat needs version.ConsumerProtocol.
+	ConsumerHeartbeat *ConsumerHeartbeat `cbor:"150,keyasint,omitzero"`
 }
 
 // isRepeatable reports whether the request may be sent again after an unknown outcome.
@@ -128,6 +131,20 @@ func (a *Assignment) getSizeBytes() int { return memberOverheadBytes + len(a.Mem
 // Heartbeat extends the Sender's session.
 type Heartbeat struct{}
 
+// ConsumerHeartbeat is the only request of a member of the consumer protocol, whose epoch is the Generation
+// of the Sender. The response has Heartbeat and HeartbeatInterval.
+type ConsumerHeartbeat struct {
+	Heartbeat consumergroup.Heartbeat `cbor:"1,keyasint,omitzero"`
+	// MayChange costs a ticket. Without it, the few heartbeats that change their group fail with ErrChangeRequired.
+	MayChange bool `cbor:"2,keyasint,omitempty"`
+}
+
+// NewConsumerHeartbeat sets MayChange for a join, a leave or a subscription, even if that equals the stored one: it must revoke an abandoned other.
+func NewConsumerHeartbeat(groupName string, sender Sender, h consumergroup.Heartbeat) Request {
+	mayChange := sender.Generation <= consumergroup.JoinEpoch || h.HasTopics || h.HasPattern
+	return Request{Group: groupName, Sender: sender, ConsumerHeartbeat: &ConsumerHeartbeat{Heartbeat: h, MayChange: mayChange}}
+}
+
 // Leave removes the Sender, which an instance ID alone may identify.
 type Leave struct{}
 
@@ -161,7 +178,10 @@ type DeleteOffsets struct {
 }
 
 // Describe is a linearizable read. The response has Group and Members.
-type Describe struct{}
+type Describe struct {
+	// SelectsConsumers replaces Members with Consumers, which is nil for a classic group.
+	SelectsConsumers bool `cbor:"150,keyasint,omitempty"`
+}
 
 // Delete removes a group that has no members, and its offsets.
 type Delete struct{}

@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/service/consumergroup"
 )
 
 // State is the phase of a group's membership protocol. Its values are stored.
@@ -18,6 +20,10 @@ const (
 	StateSyncing
 	// StateStable has an assignment.
 	StateStable
+	// StateAssigning lacks a target. Like the next, it occurs only in the Summary of a group of the consumer protocol.
+	StateAssigning
+	// StateReconciling has members that move toward their targets.
+	StateReconciling
 )
 
 // String returns Kafka's name of s.
@@ -31,6 +37,10 @@ func (s State) String() string {
 		return "CompletingRebalance"
 	case StateStable:
 		return "Stable"
+	case StateAssigning:
+		return "Assigning"
+	case StateReconciling:
+		return "Reconciling"
 	default:
 		return fmt.Sprintf("State(%d)", uint8(s))
 	}
@@ -49,12 +59,17 @@ type Response struct {
 	Groups  []Summary `cbor:"6,keyasint,omitempty"`
 	// UnstableIDs is sorted, and has the fetched partitions whose offset an open transaction may replace.
 	UnstableIDs []identity.GroupID `cbor:"80,keyasint,omitempty"`
+
+	Heartbeat         consumergroup.Result `cbor:"150,keyasint,omitzero"`
+	HeartbeatInterval time.Duration        `cbor:"151,keyasint,omitempty"`
+	Consumers         *consumergroup.Group `cbor:"152,keyasint,omitzero"`
 }
 
 // limitSize returns r with its SizeBytes, or only that if it exceeds a maxBytes other than zero.
 func (r Response) limitSize(maxBytes int) Response {
 	r.SizeBytes = sumSizes(r.Members, (*MemberDescription).getSizeBytes) + len(r.Assignment) +
-		sumSizes(r.Offsets, (*Offset).getSizeBytes) + sumSizes(r.Groups, (*Summary).getSizeBytes) + offsetOverheadBytes*len(r.UnstableIDs)
+		sumSizes(r.Offsets, (*Offset).getSizeBytes) + sumSizes(r.Groups, (*Summary).getSizeBytes) + offsetOverheadBytes*len(r.UnstableIDs) +
+		r.Heartbeat.GetSizeBytes() + r.Consumers.GetSizeBytes()
 	if maxBytes != 0 && r.SizeBytes > maxBytes {
 		return Response{SizeBytes: r.SizeBytes}
 	}
@@ -70,6 +85,16 @@ type Summary struct {
 	Protocol     string `cbor:"5,keyasint"`
 	LeaderID     string `cbor:"6,keyasint"`
 	MemberCount  int    `cbor:"7,keyasint"`
+	// HasConsumerProtocol makes Generation the group's epoch, and Protocol its assignor.
+	HasConsumerProtocol bool `cbor:"150,keyasint,omitempty"`
+}
+
+// GetType returns Kafka's name of the group's protocol.
+func (s *Summary) GetType() string {
+	if s.HasConsumerProtocol {
+		return "consumer"
+	}
+	return "classic"
 }
 
 func (s *Summary) getSizeBytes() int {
@@ -84,8 +109,10 @@ type MemberDescription struct {
 	ClientHost string `cbor:"4,keyasint"`
 	// Metadata is for the group's protocol, or during a rebalance perhaps for the member's first.
 	Metadata []byte `cbor:"5,keyasint,omitempty"`
-	// Assignment is empty unless the group is stable.
+	// Assignment is empty during the rebalance of a classic group.
 	Assignment []byte `cbor:"6,keyasint,omitempty"`
+	// Epoch is 0 in a classic group.
+	Epoch int32 `cbor:"150,keyasint,omitempty"`
 }
 
 func (d *MemberDescription) getSizeBytes() int {
@@ -93,6 +120,9 @@ func (d *MemberDescription) getSizeBytes() int {
 }
 
 func (g *group) summarize() Summary {
+	if g.Consumers != nil {
+		return g.summarizeConsumers()
+	}
 	return Summary{
 		Name: g.Name, State: g.State, Generation: g.Generation,
 		ProtocolType: g.ProtocolType, Protocol: g.Protocol, LeaderID: g.LeaderID, MemberCount: len(g.Members),
@@ -100,6 +130,9 @@ func (g *group) summarize() Summary {
 }
 
 func (g *group) describeMembers() []MemberDescription {
+	if g.Consumers != nil {
+		return g.describeConsumers()
+	}
 	descriptions := make([]MemberDescription, len(g.Members))
 	for index := range g.Members {
 		m := &g.Members[index]

@@ -13,14 +13,18 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
+// plannerCount lets other groups rebalance beside one with a slow plan.
+const plannerCount = 2
+
 // Config holds the dependencies of a Service.
 type Config struct {
-	Loop   sched.Queue
-	Logger *slog.Logger
-	Clock  *clustertime.Clock
-	Router *forward.Router
-	Host   *replica.Host
-	Agent  *cluster.Agent
+	Scheduler sched.Scheduler
+	Loop      sched.Queue
+	Logger    *slog.Logger
+	Clock     *clustertime.Clock
+	Router    *forward.Router
+	Host      *replica.Host
+	Agent     *cluster.Agent
 }
 
 // Stats describes the shards that a node leads. The counts of events start at zero with the process.
@@ -39,8 +43,10 @@ type Stats struct {
 // Service executes the requests of a node's clients, and leads the shards whose Raft
 // groups the node leads.
 type Service struct {
-	config   Config
-	leaders  map[identity.GroupID]*shardLeader
+	config  Config
+	leaders map[identity.GroupID]*shardLeader
+	// planners has at most one task per consumerMonitor.
+	planners *sched.Pool
 	stats    Stats
 	isClosed bool
 }
@@ -48,6 +54,7 @@ type Service struct {
 // NewService returns a Service that is registered with the router and the host.
 func NewService(config Config) *Service {
 	s := &Service{config: config, leaders: map[identity.GroupID]*shardLeader{}}
+	s.planners = sched.NewPool(config.Scheduler, config.Loop, "assignor", plannerCount)
 	executeMethod.Handle(config.Router, s.handleRequest)
 	reserveMethod.Handle(config.Router, s.handleReservation)
 	config.Host.AddObserver(s.updateLeader)
@@ -60,6 +67,7 @@ func (s *Service) Close() {
 	for _, shardID := range slices.Sorted(maps.Keys(s.leaders)) {
 		s.updateLeader(shardID)
 	}
+	s.planners.Close()
 }
 
 // GetStats returns the current gauges and counters.
@@ -69,7 +77,7 @@ func (s *Service) GetStats() Stats {
 		stats.MaxShardUsage = max(stats.MaxShardUsage, leader.machine.getUsageRatio())
 		for g := range leader.machine.visitGroups {
 			stats.GroupCount++
-			stats.MemberCount += len(g.Members)
+			stats.MemberCount += g.countMembers()
 			stats.OffsetCount += len(g.Offsets)
 		}
 	}

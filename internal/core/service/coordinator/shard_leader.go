@@ -31,6 +31,9 @@ type shardLeader struct {
 	isClosed bool
 	// monitors has the groups with members, and those that have just lost their last.
 	monitors map[string]*groupMonitor
+	// consumerMonitors is the same for the consumer protocol.
+	consumerMonitors map[string]*consumerMonitor
+	openHeartbeats   openProposals
 	// departedIDs has the Request.hashMemberID of each member that has left within MinSessionTimeout.
 	// Those of Machine.departures count from the start of the term.
 	departedIDs map[uint64]bool
@@ -42,12 +45,15 @@ type shardLeader struct {
 func newShardLeader(service *Service, status replica.Status, machine *Machine) *shardLeader {
 	l := &shardLeader{service: service, shardID: status.GroupID, term: status.Term, machine: machine, monitors: map[string]*groupMonitor{}}
 	l.tickets, l.departedIDs = fence.NewTable(l.term, ticketLifetime), map[uint64]bool{}
+	l.consumerMonitors = map[string]*consumerMonitor{}
 	l.refuseRejoins(machine.departures)
 	machine.onMembershipChange = l.scheduleReview
 	for g := range machine.visitGroups {
 		if g.State != StateEmpty {
 			l.scheduleReview(g.Name)
 			l.monitors[g.Name].orphanIDs = g.listNewMembers()
+		} else if g.hasConsumers() {
+			l.scheduleReview(g.Name)
 		}
 	}
 	return l
@@ -58,13 +64,23 @@ func (l *shardLeader) close() {
 	for _, name := range slices.Sorted(maps.Keys(l.monitors)) {
 		l.monitors[name].close()
 	}
+	for _, name := range slices.Sorted(maps.Keys(l.consumerMonitors)) {
+		l.consumerMonitors[name].close()
+	}
 }
 
 func (l *shardLeader) scheduleReview(groupName string) {
-	if l.monitors[groupName] == nil {
+	if g, _ := l.machine.getGroup(groupName); g.Consumers == nil && l.monitors[groupName] == nil {
 		l.monitors[groupName] = newGroupMonitor(l, groupName)
+	} else if g.hasConsumers() && l.consumerMonitors[groupName] == nil {
+		l.consumerMonitors[groupName] = newConsumerMonitor(l, groupName)
 	}
-	l.monitors[groupName].review.Schedule()
+	if monitor := l.monitors[groupName]; monitor != nil {
+		monitor.review.Schedule()
+	}
+	if monitor := l.consumerMonitors[groupName]; monitor != nil {
+		monitor.review.Schedule()
+	}
 }
 
 func (l *shardLeader) serveRequest(request *Request, respond responder) {
@@ -76,7 +92,12 @@ func (l *shardLeader) serveRequest(request *Request, respond responder) {
 	if monitor := l.monitors[request.Group]; monitor != nil {
 		monitor.extendSession(request.Sender.MemberID)
 	}
+	if monitor := l.consumerMonitors[request.Group]; monitor != nil {
+		monitor.recordContact(request.Sender.MemberID)
+	}
 	switch {
+	case request.ConsumerHeartbeat != nil:
+		l.serveConsumerHeartbeat(request, false, respond)
 	case request.Heartbeat != nil:
 		l.serveHeartbeat(request, respond)
 	case request.Leave != nil:

@@ -31,7 +31,7 @@ func (g *group) getUserMemberBytes() int {
 	if g.OwnerName == "" {
 		return 0
 	}
-	return len(g.ProtocolType) + g.memberBytes
+	return len(g.ProtocolType) + g.memberBytes + g.Consumers.GetSizeBytes()
 }
 
 // getReservedBytes returns the part of maxShardBytes that r must leave free.

@@ -78,6 +78,11 @@ func (m *Machine) Restore(state []byte) error {
 		}
 		g.memberBytes, g.offsetBytes = sumSizes(g.Members, (*member).getSizeBytes), sumSizes(g.Offsets, (*Offset).getSizeBytes)
 		g.setPending(g.Pending)
+		if g.Consumers != nil {
+			if err := g.Consumers.Restore(); err != nil {
+				return fmt.Errorf("coordinator state: group %q: %w", g.Name, err)
+			}
+		}
 		g.snapshotCount = m.snapshotCount
 		sizeBytes += g.getSizeBytes()
 		usage.addBytes(g.OwnerName, g.getSizeBytes())
@@ -103,6 +108,6 @@ func (g *group) isWellFormed() bool {
 			return false
 		}
 	}
-	return g.State <= StateStable && (g.State == StateEmpty) == (len(g.Members) == 0) &&
+	return g.State <= StateStable && (g.Consumers == nil || g.State == StateEmpty) && (g.State == StateEmpty) == (len(g.Members) == 0) &&
 		(g.State < StateSyncing || g.findMember(g.LeaderID) != nil)
 }

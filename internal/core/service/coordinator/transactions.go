@@ -90,10 +90,14 @@ func (m *Machine) listPendingGroups() (names [][]string) {
 // addPending checks the member and the generation only if the producer names them (KIP-447). Unlike a plain commit it
 // accepts StateSyncing: the producer is no member, and a generation that has ended is refused anyway.
 func (g *group) addPending(sender Sender, producerID int64, offsets []Offset, freeBytes int) error {
-	if sender.MemberID != "" || sender.Generation >= 0 {
-		if err := g.checkSender(sender); err != nil {
-			return err
-		}
+	var err error
+	if isMember := sender.MemberID != "" || sender.Generation >= 0; isMember && g.hasConsumers() {
+		err = g.checkConsumerCommit(sender, offsets)
+	} else if isMember {
+		err = g.checkSender(sender)
+	}
+	if err != nil {
+		return err
 	}
 	offsets = sortCommit(offsets)
 	pending := slices.DeleteFunc(slices.Clone(g.Pending), func(p pendingOffset) bool {

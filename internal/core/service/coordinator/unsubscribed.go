@@ -24,12 +24,22 @@ type subscriptionScan struct {
 	PartitionIDs []identity.GroupID `cbor:"3,keyasint,omitempty"`
 }
 
+// hasSettledSubscriptions reports whether the subscriptions stay for the rest of the generation.
+func (g *group) hasSettledSubscriptions() bool {
+	return g.State == StateStable || g.hasConsumers() && g.Consumers.Epoch == g.Consumers.TargetEpoch
+}
+
 // scanSubscriptions returns false if the scan would change nothing, or the subscriptions are unknown.
 func (g *group) scanSubscriptions(view *metadata.View, unixMillis int64) (scan subscriptionScan, hasEffect bool) {
-	if g.State != StateStable || g.ProtocolType != ConsumerProtocolType || len(g.Offsets) == 0 {
+	if !g.hasSettledSubscriptions() || g.ProtocolType != ConsumerProtocolType || len(g.Offsets) == 0 {
 		return scan, false
 	}
 	isSubscribed := map[string]bool{}
+	for index := range g.Consumers.CountMembers() {
+		for _, name := range g.Consumers.ListTopicNames(&g.Consumers.Members[index]) {
+			isSubscribed[name] = true
+		}
+	}
 	for index := range g.Members {
 		var reader protocolReader
 		if !reader.visitTopics(g.Members[index].getMetadata(g.Protocol), func(topic []byte) { isSubscribed[string(topic)] = true }) {

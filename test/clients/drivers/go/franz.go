@@ -25,6 +25,9 @@ func newFranzClient(config connectionConfig, logName string, options ...kgo.Opt)
 func listFranzOptions(config connectionConfig, logName string, options ...kgo.Opt) []kgo.Opt {
 	logger := kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, func() string { return time.Now().Format("15:04:05.000 ") + logName + " " })
 	options = append(options, kgo.SeedBrokers(config.brokers...), kgo.DialTLSConfig(config.tls), kgo.WithLogger(logger))
+	if os.Getenv("GROUP_PROTOCOL") == "consumer" {
+		options = append(options, kgo.ServerSideBalancer())
+	}
 	switch config.mechanism {
 	case "PLAIN":
 		options = append(options, kgo.SASL(plain.Auth{User: config.user, Pass: config.password}.AsMechanism()))

@@ -112,9 +112,10 @@ public final class JavaDriver implements ConsumerRebalanceListener {
     }
   }
 
-  private static Properties getConsumerSettings() {
+  static Properties getConsumerSettings() {
     var settings = getConnectionSettings();
     settings.put("group.id", TOPIC);
+    settings.put("group.protocol", ENVIRONMENT.getOrDefault("GROUP_PROTOCOL", "classic"));
     settings.put("client.rack", ENVIRONMENT.getOrDefault("RACK", ""));
     return settings;
   }

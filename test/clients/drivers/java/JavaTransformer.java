@@ -16,13 +16,14 @@ final class JavaTransformer {
     var producerSettings = JavaDriver.getConnectionSettings();
     producerSettings.put("transactional.id", transactionalId);
     producerSettings.put("transaction.timeout.ms", "10000");
-    var consumerSettings = JavaDriver.getConnectionSettings();
-    consumerSettings.put("group.id", JavaDriver.TOPIC);
+    var consumerSettings = JavaDriver.getConsumerSettings();
     consumerSettings.put("isolation.level", "read_committed");
     consumerSettings.put("enable.auto.commit", "false");
     consumerSettings.put("auto.offset.reset", "earliest");
-    consumerSettings.put("session.timeout.ms", "6000");
-    consumerSettings.put("heartbeat.interval.ms", "1000");
+    if (consumerSettings.get("group.protocol").equals("classic")) {
+      consumerSettings.put("session.timeout.ms", "6000");
+      consumerSettings.put("heartbeat.interval.ms", "1000");
+    }
     try {
       var producer = new KafkaProducer<>(producerSettings, new StringSerializer(), new StringSerializer());
       producer.initTransactions();

@@ -48,6 +48,11 @@ def get_connection_settings() -> Settings:
     return settings
 
 
+def get_group_settings(classic_settings: Settings) -> Settings:
+    is_classic = os.environ.get("GROUP_PROTOCOL") != "consumer"
+    return {"group.id": os.environ["TOPIC"]} | (classic_settings if is_classic else {"group.protocol": "consumer"})
+
+
 def report_message(kind: str, error: KafkaError | None, message: Message) -> None:
     if error is None:
         print_record(kind, message.key(), message.partition(), message.offset())
@@ -85,7 +90,7 @@ def produce_records(settings: Settings) -> None:
 
 
 def consume_records() -> None:
-    consumer = Consumer(get_connection_settings() | {"group.id": os.environ["TOPIC"], "client.rack": os.environ.get("RACK", "")})
+    consumer = Consumer(get_connection_settings() | get_group_settings({}) | {"client.rack": os.environ.get("RACK", "")})
     consumer.subscribe(os.environ["CONSUMED_TOPICS"].split(","), on_assign=report_rebalance, on_revoke=report_rebalance)
     while True:
         message = consumer.poll()
@@ -102,10 +107,15 @@ def transform_records(transactional_id: str) -> None:
     topic, settings = os.environ["TOPIC"], get_connection_settings()
     producer = Producer(settings | {"transactional.id": transactional_id, "transaction.timeout.ms": 10_000})
     producer.init_transactions()
-    group_settings = {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000, "auto.offset.reset": "earliest"}
-    consumer = Consumer(settings | group_settings | {"group.id": topic, "enable.auto.commit": False})
+    group_settings = get_group_settings({"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000})
+    consumer = Consumer(settings | group_settings | {"auto.offset.reset": "earliest", "enable.auto.commit": False})
     messages: list[Message] = []
-    consumer.subscribe([topic], on_revoke=lambda _consumer, _partitions: messages.clear())
+
+    def drop_messages(_consumer: Consumer, partitions: list[TopicPartition]) -> None:
+        revoked = {partition.partition for partition in partitions}
+        messages[:] = [message for message in messages if message.partition() not in revoked]
+
+    consumer.subscribe([topic], on_revoke=drop_messages)
     for count in itertools.count(1):
         messages.clear()
         deadline = time.monotonic() + TRANSFORM_BATCH_SECONDS
