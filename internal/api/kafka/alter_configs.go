@@ -20,6 +20,15 @@ type resourceUpdate struct {
 	resetsOthers bool
 }
 
+// brokerThrottles are the settings that Kafka's tool deletes from each broker after a reassignment. No node has them.
+var brokerThrottles = []string{"leader.replication.throttled.rate", "follower.replication.throttled.rate", "replica.alter.log.dirs.io.max.bytes.per.second"}
+
+func (u *resourceUpdate) clearsThrottles() bool {
+	return u.kind == kmsg.ConfigResourceTypeBroker && len(u.changes) > 0 && !slices.ContainsFunc(u.changes, func(change settingChange) bool {
+		return change.operation != kmsg.IncrementalAlterConfigOpDelete || !slices.Contains(brokerThrottles, change.name)
+	})
+}
+
 func (c *connection) serveAlterConfigs(current *call, request *kmsg.AlterConfigsRequest) error {
 	updates := make([]resourceUpdate, len(request.Resources))
 	for index, resource := range request.Resources {
@@ -71,6 +80,7 @@ func (c *connection) updateResources(current *call, updates []resourceUpdate, va
 			refused = duplicateResourceRefusal
 		case update.configResource == configResource{kind: kmsg.ConfigResourceTypeBroker}:
 			refused = c.server.updateClusterSettings(ctx, c.server.syncTopics(ctx), update, validateOnly)
+		case update.clearsThrottles():
 		default:
 			refused = changeTopic(update.name, func(ctx context.Context, topics topicCatalog) refusal {
 				return c.server.updateResource(ctx, topics, update, validateOnly)

@@ -15,6 +15,8 @@ const (
 	quorumTopicName = "__cluster_metadata"
 	// clusterVersionFeature is the feature as which ApiVersions announces the cluster version.
 	clusterVersionFeature = "churnlog.cluster.version"
+	// Tools infer the Kafka release from kafkaReleaseFeature. The level is 4.0-IV3, whose APIs the server follows.
+	kafkaReleaseFeature, kafkaReleaseLevel = "metadata.version", 25
 )
 
 // describeQuorum describes the controller group. Only its leader knows the progress of its members, so their offsets are -1.
@@ -51,7 +53,9 @@ func (a *adminCall) describeQuorum(request *kmsg.DescribeQuorumRequest) kmsg.Res
 func announceClusterVersion(response *kmsg.ApiVersionsResponse, view *metadata.View) {
 	response.SupportedFeatures = append(response.SupportedFeatures, kmsg.ApiVersionsResponseSupportedFeature{
 		Name: clusterVersionFeature, MinVersion: int16(version.Supported.Min), MaxVersion: int16(version.Supported.Max),
-	})
+	}, kmsg.ApiVersionsResponseSupportedFeature{Name: kafkaReleaseFeature, MinVersion: kafkaReleaseLevel, MaxVersion: kafkaReleaseLevel})
+	response.FinalizedFeatures = append(response.FinalizedFeatures,
+		kmsg.ApiVersionsResponseFinalizedFeature{Name: kafkaReleaseFeature, MinVersionLevel: kafkaReleaseLevel, MaxVersionLevel: kafkaReleaseLevel})
 	if view != nil && view.ClusterVersion > 0 {
 		level := int16(view.ClusterVersion)
 		response.FinalizedFeatures = append(response.FinalizedFeatures,

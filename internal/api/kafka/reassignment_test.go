@@ -103,3 +103,14 @@ func TestManualAssignmentMustCoverEachNewPartitionOnce(t *testing.T) {
 		require.Equal(t, [][]int32{{ids[1], ids[0]}, ids[:2], ids[:2]}[index], partition.Replicas)
 	}
 }
+
+func TestThrottleOfABrokerCanOnlyBeDeleted(t *testing.T) {
+	client := newHarness(t, Config{}).connect()
+	for operation, expected := range map[kmsg.IncrementalAlterConfigOp]error{kmsg.IncrementalAlterConfigOpDelete: nil, kmsg.IncrementalAlterConfigOpSet: kerr.InvalidRequest} {
+		response := client.callAPI(&kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
+			ResourceType: kmsg.ConfigResourceTypeBroker, ResourceName: "1",
+			Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: brokerThrottles[0], Op: operation, Value: new("1")}},
+		}}})
+		requireCode(t, expected, response.(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode)
+	}
+}
