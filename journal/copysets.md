@@ -105,6 +105,20 @@ Each move also evens the counts, so convergence needs no new measure.
 The third row failed the test that consecutive rebuilds copy each replica once, by 9%: its donors fell so far that they received from others. The fourth would move replicas in a cluster that nobody has changed.
 The mesh still widens when two nodes of one copyset are away together, and when a node that has begun one copyset becomes the successor of another.
 
+## Dense nodes
+
+[With 5,000 replicas per node](dense-setup.md#the-second-run), twelve nodes formed four disjoint sets of three. One machine was starved, its leaders passed to the only two nodes that could take them, and those collapsed.
+Such a node sent 1,300 to 2,000 frames/s beside 25,000 client requests, so it can afford more followers. From 512 groups on one link, a node now shares at most a third of its groups with any peer.
+
+| Computed, with topics of 25 x 3 | Largest part of a node's leaders that one peer receives | Followers per batch |
+| --- | --- | --- |
+| 12 nodes, three zones: before; now | 0.50; 0.19 | 2.2; 8.0 |
+| 30 nodes, three zones: before; now | 0.50; 0.20 | 5.3; 15.5 |
+| 30 nodes, at most half of the groups per peer | 0.29 | 16.1 |
+| 30 nodes, a third, and a soft limit of 8 peers | 0.21 | 14.2 |
+
+The followers exceed the intended six, because keeping each small topic even outranks avoiding a peer. Dense nodes had 11 to 15 peers after some rebuilds in any case.
+
 ## Choice
 
 Copysets stay. Their cost is a drain that takes 1.4 to 9 times as long at an equal copy rate per node. The refill that follows is limited by

@@ -33,3 +33,14 @@ At 100,000/s a drain of 3.2 GB took 27 s, and the cluster was balanced 50 s afte
 ## The second run
 
 Do parallel lanes, huge pages and reads on the I/O loops lower the cost on these machines, whose memory latency one machine does not have? The same setup answers that.
+
+bc90009, on other machines, of which one had 65% steal throughout. Half of the nodes had `GOGC=300`, which made no visible difference. All 55.5 million records were checked, and no send failed.
+
+| Appends/s | Acknowledged/s | p50 / p99 / p99.9, ms | Cores of the node; of its machine | Consensus loop busy, median % |
+| --- | --- | --- | --- | --- |
+| 100,000 | 100,300 | 40 / 1,188 / 2,032 | 3.1; 4.5 | 50 |
+| 200,000 | 179,700 | 54 / 20,578 / 30,540 | 3.4; 5.1 | 61 |
+| 400,000 | 296,000 | 8,651 / 46,400 / 55,050 | 3.5; 5.1 | 60 |
+
+The median at 200,000/s fell to a fifth, but the tail was far worse. The starved node's leaders went to the two other nodes of its copyset, one of which then completed only 750 to 2,500 appends/s.
+[Dense nodes now have more peers](copysets.md#dense-nodes). At 400,000/s nodes sent 500 to 650 MB/s of Fetch responses and accepted 470 connections/s each, probably because franz-go discards its fetches in flight after a leader change.

@@ -71,7 +71,7 @@ func (p *creator) placeGroups(topicID identity.Token, groupCount, replicaCount i
 			return nil, p.newMemoryError((groupCount - i) * replicaCount)
 		}
 		// The ring changes with the membership, so in a large cluster each topic would add peers.
-		if newGroups[i] = newGroup(t, replicaCount); p.isSmall() && !isNearMemoryLimit {
+		if newGroups[i] = newGroup(t, replicaCount); p.isSmall() && !isNearMemoryLimit && p.nodesByCount[0].countReplicas() < minFullLinkCount {
 			p.placeOnNodes(newGroups[i], targets.takeNodes(replicaCount))
 		} else {
 			p.placeNewGroup(newGroups[i], replicaCount)

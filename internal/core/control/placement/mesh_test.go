@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -75,5 +76,33 @@ func BenchmarkMesh(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// measureFailoverShare returns the largest fraction of a node's leaders that one other node receives when it fails.
+func (c *testCluster) measureFailoverShare() (maxShare float64) {
+	followedCounts, leaderCounts := map[[2]identity.NodeID]float64{}, map[identity.NodeID]float64{}
+	for g := range c.view.Groups() {
+		leaderCounts[g.PreferredLeader]++
+		for _, voter := range g.Voters {
+			if voter.NodeID != g.PreferredLeader {
+				followedCounts[[2]identity.NodeID{g.PreferredLeader, voter.NodeID}] += 1 / float64(len(g.Voters)-1)
+			}
+		}
+	}
+	for link, count := range followedCounts {
+		maxShare = max(maxShare, count/leaderCounts[link[0]])
+	}
+	return maxShare
+}
+
+func TestLeadersOfADenseNodeFailOverToManyNodes(t *testing.T) {
+	for _, shape := range [][2]int{{12, 3}, {12, 1}, {30, 3}, {31, 1}} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			t.Parallel()
+			c := newDenseCluster(t, shape[0], shape[1], 25*shape[0])
+			require.Zero(t, c.settle())
+			require.Less(t, c.measureFailoverShare(), 0.25)
+		})
 	}
 }

@@ -292,7 +292,7 @@ func removeElement[T comparable](elements []T, element T) []T {
 }
 
 // rank orders candidates by criteria of decreasing priority. Lower is better.
-type rank [10]int64
+type rank [11]int64
 
 // selection keeps the candidate with the lowest rank, and the first one on a tie.
 type selection[T any] struct {

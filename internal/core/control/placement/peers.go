@@ -2,6 +2,14 @@ package placement
 
 import "slices"
 
+// A node's leaders can only pass to its peers. With one copyset of three, a slow or failed node adds half to the load of
+// the other two. So a node that has enough groups to fill the frames of several links shares them with minDensePeerCount peers.
+const (
+	minDensePeerCount = 6
+	// minFullLinkCount is the number of groups that two nodes may share in any case.
+	minFullLinkCount = 512
+)
+
 // peerIndex finds the nodes that share groups. It fills node.peers on demand.
 type peerIndex struct {
 	nodeCount int
@@ -59,4 +67,11 @@ func (x *peerIndex) measureAffinity(g *group, source, n *node) (excessPeerCount,
 		peerCount++
 	}
 	return excessPeerCount, sharedCount
+}
+
+// hasFullLink reports whether n already shares enough groups with a member of g other than source.
+func (x *peerIndex) hasFullLink(g *group, source, n *node) bool {
+	x.loadPeers(n)
+	limit := max(minFullLinkCount, n.countReplicas()*(g.targetVoterCount-1)/minDensePeerCount)
+	return slices.ContainsFunc(g.members, func(member *node) bool { return member != source && int(n.sharedCounts[member.index]) >= limit })
 }

@@ -49,7 +49,7 @@ func (p targetChooser) chooseTargetAmong(g *group, source *node, isEligible func
 		excessPeerCount, sharedCount := p.peers.measureAffinity(g, source, n)
 		choice.offerCandidate(n, rank{
 			penalizeIf(!p.builder.canReceive(n)), penalizeIf(n.isDisturbedByCopy(g)), p.getTopicExcess(g.topic, n), penalizeIf(prolongsDrain(g, source, n)), excessPeerCount,
-			getExcessIncomingBytes(g, source, n), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(n.countReplicas()), -sharedCount, n.sizeBytes,
+			getExcessIncomingBytes(g, source, n), penalizeIf(p.peers.hasFullLink(g, source, n)), penalizeIf(g.leader.countFollowedPartitions(n) == 0), int64(n.countReplicas()), -sharedCount, n.sizeBytes,
 		})
 		return true
 	}
