@@ -8,7 +8,10 @@
 #                          Starts the part INDEX of the comma-separated HOSTS in the background, with at most GIGABYTES
 #                          in DIRECTORY. Every part stores objects. Part 0 also serves http://HOST:PORT, and returns
 #                          once all parts have joined and the bucket accepts writes. A part uses 8 ports from PORT + 8 * INDEX.
-#   stop DIRECTORY         Kills the part and deletes DIRECTORY.
+#   gateway DIRECTORY HOSTS PORT LOCAL_PORT
+#                          After the start of all parts, serves http://127.0.0.1:LOCAL_PORT in the background, and also uses the
+#                          next port. With one beside each node and `configure 127.0.0.1 LOCAL_PORT`, the bytes bypass part 0.
+#   stop DIRECTORY         Kills the part or gateway and deletes DIRECTORY.
 #   credentials FILE       Writes the file for `churnlog serve --remote-credentials-file`.
 #   configure HOSTS PORT   Makes the server the store of the cluster in CHURNLOG_ADMIN, under a new prefix.
 #
@@ -42,6 +45,27 @@ wait_until() {
 # has_parts MASTER_ADDRESS COUNT
 has_parts() { (($(curl --silent --max-time 5 "http://$1/dir/status" | grep -o '"PublicUrl"' | wc -l) >= $2)); }
 
+write_identities() {
+	local secret_key
+	secret_key=$(derive_secret_key)
+	(umask 077 && printf '{"identities": [{"name": "bench", "credentials": [{"accessKey": "%s", "secretKey": "%s"}], "actions": ["Admin"]}]}' \
+		"$access_key" "$secret_key" >"$1")
+}
+
+start_gateway() {
+	(($# == 4)) || fail "expected gateway DIRECTORY HOSTS PORT LOCAL_PORT"
+	local directory
+	directory=$(realpath -ms -- "$1")
+	[[ ! -e $directory ]] || fail "\"$directory\" exists, expected a new DIRECTORY"
+	hash weed curl
+	mkdir -p "$directory"
+	write_identities "$directory/s3.json"
+	(cd "$directory" && exec nohup weed s3 "-config=$directory/s3.json" "-filer=${2%%,*}:$(($3 + 6)).$(($3 + 7))" -ip.bind=127.0.0.1 \
+		"-port=$4" "-port.grpc=$(($4 + 1))" -port.iceberg=0) </dev/null >"$directory/log" 2>&1 &
+	echo $! >"$directory/pid"
+	wait_until "a first write" put_object "http://127.0.0.1:$4/$bucket/first-write" "$0"
+}
+
 start_part() {
 	(($# == 5)) || fail "expected start DIRECTORY INDEX HOSTS PORT GIGABYTES"
 	local directory index=$2 hosts base_port=$4 volume_count=$5 bind_address=${BIND_ADDRESS:-0.0.0.0} arguments
@@ -50,12 +74,10 @@ start_part() {
 	[[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || fail "INDEX is \"$index\", expected 0 to $((${#hosts[@]} - 1))"
 	[[ ! -e $directory ]] || fail "\"$directory\" exists, expected a new DIRECTORY"
 	hash weed curl
-	local port=$((base_port + 8 * index)) master_address=${hosts[0]}:$((base_port + 2)) secret_key
-	secret_key=$(derive_secret_key)
+	local port=$((base_port + 8 * index)) master_address=${hosts[0]}:$((base_port + 2))
 	mkdir -p "$directory/data"
 	if ((index == 0)); then
-		(umask 077 && printf '{"identities": [{"name": "bench", "credentials": [{"accessKey": "%s", "secretKey": "%s"}], "actions": ["Admin"]}]}' \
-			"$access_key" "$secret_key" >"$directory/s3.json")
+		write_identities "$directory/s3.json"
 		arguments=(server -s3 "-s3.config=$directory/s3.json" "-s3.ip.bind=$bind_address" -s3.port.iceberg=0 -master.telemetry=false
 			-master.volumeSizeLimitMB=950 "-volume.max=$volume_count" -volume.minFreeSpace=256MiB)
 		for service in s3 master volume filer; do
@@ -81,7 +103,7 @@ stop_part() {
 	[[ -f $directory/pid ]] || fail "\"$directory\" holds no part of a store"
 	process_id=$(<"$directory/pid")
 	# A process ID can be reused, so the command line must match too.
-	if grep -qszxF -e "-dir=$directory/data" "/proc/$process_id/cmdline"; then
+	if grep -qszxF -e "-dir=$directory/data" -e "-config=$directory/s3.json" "/proc/$process_id/cmdline"; then
 		kill -KILL "$process_id"
 		while grep -qsE '^State:\s+[^ZX[:space:]]' "/proc/$process_id"/task/*/status; do sleep 0.05; done
 	fi
@@ -101,8 +123,9 @@ configure_cluster() {
 
 case ${1:-} in
 start) start_part "${@:2}" ;;
+gateway) start_gateway "${@:2}" ;;
 stop) stop_part "${@:2}" ;;
 credentials) write_credentials "${@:2}" ;;
 configure) configure_cluster "${@:2}" ;;
-*) fail "ACTION is \"${1:-}\", expected start, stop, credentials or configure" ;;
+*) fail "ACTION is \"${1:-}\", expected start, gateway, stop, credentials or configure" ;;
 esac
