@@ -1,9 +1,11 @@
 package metadata
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -14,6 +16,13 @@ import (
 type Machine struct {
 	view     *View
 	onChange func(*View, *Delta)
+	// prepared is the result of PrepareRestore, until the next Restore or Apply.
+	prepared atomic.Pointer[decodedState]
+}
+
+type decodedState struct {
+	state []byte
+	view  *View
 }
 
 var _ statemachine.Machine = (*Machine)(nil)
@@ -31,6 +40,7 @@ func (m *Machine) GetView() *View { return m.view }
 // It panics on a command in a newer format: newer replicas execute that command, so
 // refusing it would make this replica diverge.
 func (m *Machine) Apply(_ uint64, command []byte) statemachine.Result {
+	m.prepared.Store(nil)
 	document, err := decodeDocument[commandDocument](command)
 	if errors.Is(err, ErrUnsupportedFormat) {
 		panic(fmt.Errorf("apply committed metadata command: %w", err))
@@ -46,10 +56,19 @@ func (m *Machine) Apply(_ uint64, command []byte) statemachine.Result {
 	return statemachine.Result{Value: view.Version, Err: err}
 }
 
+// PrepareRestore implements statemachine.RestorePreparer. It leaves an error to Restore.
+func (m *Machine) PrepareRestore(state []byte) {
+	if view, err := DecodeView(state); err == nil {
+		m.prepared.Store(&decodedState{state, view})
+	}
+}
+
 // Restore replaces the view with an encoded one.
-func (m *Machine) Restore(state []byte) error {
-	view, err := DecodeView(state)
-	if err != nil {
+func (m *Machine) Restore(state []byte) (err error) {
+	var view *View
+	if prepared := m.prepared.Swap(nil); prepared != nil && bytes.Equal(prepared.state, state) {
+		view = prepared.view
+	} else if view, err = DecodeView(state); err != nil {
 		return err
 	}
 	m.view = view

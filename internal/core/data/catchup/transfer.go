@@ -235,7 +235,13 @@ func (t *Transfer) handleRoundCompletion(result manifest, roundTime time.Duratio
 		t.startRound()
 		return
 	}
-	t.runOnDisk(t.destination.cleanUp, func() {
+	preparer, canPrepare := t.request.Machine.(statemachine.RestorePreparer)
+	t.runOnDisk(func() error {
+		if canPrepare {
+			preparer.PrepareRestore(result.MachineState)
+		}
+		return t.destination.cleanUp()
+	}, func() {
 		if !t.reachesTarget(result) { // because of an Update in the meantime
 			t.startRound()
 			return

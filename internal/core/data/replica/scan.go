@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -10,6 +11,9 @@ import (
 
 // MaxScanStepCount is the number of replicas that one task of a scan visits.
 const MaxScanStepCount = 512
+
+// scanStepDelay lets the loop read its sockets between two steps.
+const scanStepDelay = time.Millisecond
 
 // Standing is the part of a Status that a scan of all replicas needs. It costs a fraction of the whole.
 type Standing struct {
@@ -40,5 +44,5 @@ func (h *Host) scanReplicas(firstID identity.GroupID, visit func(*replica), done
 		return
 	}
 	nextID := remaining[MaxScanStepCount].assignment.GroupID
-	h.config.Loop.Post(func() { h.scanReplicas(nextID, visit, done) })
+	h.config.Loop.PostAfter(scanStepDelay, func() { h.scanReplicas(nextID, visit, done) })
 }
