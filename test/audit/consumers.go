@@ -189,7 +189,9 @@ func (r *run) readFinalState(ctx context.Context, pipeline *workers, tails []*co
 	for _, tail := range tails {
 		err = errors.Join(err, poll.WaitUntil(readContext, func() error { return tail.checkPositions(r.listEndOffsets(tail.template.Partition.Topic)) }))
 	}
-	scanners := newWorkers(readContext)
+	scanContext, cancelScans := context.WithTimeout(ctx, operationTimeout)
+	defer cancelScans()
+	scanners := newWorkers(scanContext)
 	for _, topicName := range topicNames {
 		for index, library := range r.libraries {
 			scanners.start(func(ctx context.Context) {
