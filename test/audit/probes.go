@@ -155,7 +155,9 @@ func (p *prober) addFetchResult(read history.Read, result *kmsg.FetchResponseTop
 	for kind, offset := range map[history.OffsetKind]int64{
 		history.StartOffset: result.LogStartOffset, history.StableOffset: result.LastStableOffset, history.EndOffset: result.HighWatermark,
 	} {
-		p.addOffsetRead(read.Interval, history.Register{Partition: partition, Kind: kind}, offset)
+		if offset != -1 || result.PreferredReadReplica < 0 { // a redirection may omit the offsets
+			p.addOffsetRead(read.Interval, history.Register{Partition: partition, Kind: kind}, offset)
+		}
 	}
 }
 
