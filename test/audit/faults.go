@@ -37,6 +37,7 @@ var faultClasses = [][]fault{
 		{name: "cancel-drain", inject: func(i *injection) error { return i.drainNode("") }, isPlanned: true},
 		{name: "maintenance", inject: func(i *injection) error { return i.restartInMaintenance(i.ctx, i.churned, nil) }, restartsChurned: true, isPlanned: true},
 		{name: "change-replicas", inject: (*injection).changeReplicaCount, isPlanned: true},
+		{name: "change-leader-zone", inject: (*injection).changeLeaderZone, isPlanned: true},
 		{name: "reassign", inject: (*injection).reassignTopic, isPlanned: true},
 	},
 	{
@@ -125,6 +126,13 @@ func (i *injection) drainNode(flag string) error {
 
 func (i *injection) changeReplicaCount() error {
 	return i.testbed.runCommands(i.ctx, fmt.Sprintf("topic alter %s --replicas %d", topics[i.random.IntN(len(topics))].name, minReplicaCount+i.random.IntN(i.NodeCount-minReplicaCount)))
+}
+
+func (i *injection) changeLeaderZone() error {
+	if !i.HasZones || !i.isFinalized.Load() {
+		return nil
+	}
+	return i.testbed.runCommands(i.ctx, fmt.Sprintf("topic alter %s --leader-zone %s", topics[i.random.IntN(len(topics))].name, i.getZone(i.random.IntN(i.NodeCount))))
 }
 
 // restartNodes starts each of nodes some time after stop has returned for all.

@@ -117,9 +117,10 @@ class Session:
             results.append(",".join(field.decode() if isinstance(field, bytes) else str(field) for field in fields))
         return results
 
-    def discard_messages(self, _consumer: Consumer, _partitions: list[TopicPartition]) -> None:
-        """Drop what the current poll has collected, because the next owner resumes at the committed offsets."""
-        self.messages.clear()
+    def discard_messages(self, _consumer: Consumer, partitions: list[TopicPartition]) -> None:
+        """Drop what the current poll has collected of partitions, because the next owner resumes at the committed offsets."""
+        revoked = {partition.partition for partition in partitions}
+        self.messages[:] = [message for message in self.messages if message.partition() not in revoked]
 
     def commit_offsets(self) -> None:
         self.consumer.commit(asynchronous=False)
