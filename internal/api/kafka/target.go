@@ -67,8 +67,11 @@ func lookUpTargets(view *metadata.View, authorizer *authorizer, targets []target
 	for index := range targets {
 		t := &targets[index]
 		if index == 0 || t.topic != targets[index-1].topic {
-			topic, isTopicServed = t.topic.findServedTopic(view)
-			denied = authorizer.authorizeTopic(view, t.topic)
+			if topic, isTopicServed = t.topic.findServedTopic(view); isTopicServed {
+				denied = authorizer.authorize(topic.Name)
+			} else {
+				denied = authorizer.authorizeTopic(view, t.topic)
+			}
 		}
 		if t.denial = denied.message; denied.code != 0 {
 			t.groupID, t.errorCode, hasDenial = 0, denied.code, true

@@ -43,6 +43,7 @@ func newEmptyView(clusterID identity.ClusterID) *View {
 		users:             newTable[string, *account.User](cmp.Less),
 		nodesByName:       newTable[nodeNameKey, *Node](nodeNameKey.isLess),
 		topicsByName:      newTable[string, *Topic](cmp.Less),
+		topicIndex:        new(topicIndex),
 		groupsByNode:      newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
 		movesByNode:       newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
 		replicaIDs:        newTable[identity.ReplicaID, struct{}](cmp.Less),
@@ -68,6 +69,7 @@ func (v *View) newSuccessor() *View {
 		retiredJoins:       v.retiredJoins,
 		nodesByName:        v.nodesByName.clone(),
 		topicsByName:       v.topicsByName.clone(),
+		topicIndex:         v.topicIndex,
 		groupsByNode:       v.groupsByNode.clone(),
 		movesByNode:        v.movesByNode.clone(),
 		soleVoterCount:     v.soleVoterCount,
@@ -106,12 +108,14 @@ func (v *View) dropNode(id identity.NodeID) {
 func (v *View) putTopic(topic Topic) {
 	v.topics.put(topic.ID, &topic)
 	v.topicsByName.put(topic.Name, &topic)
+	v.topicIndex = new(topicIndex)
 }
 
 func (v *View) dropTopic(id identity.Token) {
 	if topic, exists := v.topics.get(id); exists {
 		v.topics.delete(id)
 		v.topicsByName.delete(topic.Name)
+		v.topicIndex = new(topicIndex)
 	}
 }
 

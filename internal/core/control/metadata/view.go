@@ -66,6 +66,7 @@ type View struct {
 	// The remaining fields are derived from the rows, by the functions in index.go.
 	nodesByName        table[nodeNameKey, *Node]
 	topicsByName       table[string, *Topic]
+	topicIndex         *topicIndex
 	groupsByNode       table[nodeGroupKey, struct{}]
 	movesByNode        table[nodeGroupKey, struct{}]
 	replicaIDs         table[identity.ReplicaID, struct{}]
@@ -145,10 +146,14 @@ func (v *View) CountNodes() int { return v.nodes.tree.Len() }
 func (v *View) CountActiveNodes() int { return v.activeNodeCount }
 
 // GetTopic returns the topic with the given name, which may be internal or deleting.
-func (v *View) GetTopic(name string) (Topic, bool) { return getRow(v.topicsByName, name) }
+func (v *View) GetTopic(name string) (Topic, bool) {
+	return copyTopic(v.topicIndex.byName.findRow(v.topicsByName, name, func(row *Topic) bool { return row.Name == name }))
+}
 
 // GetTopicByID returns the topic with the given ID.
-func (v *View) GetTopicByID(id identity.Token) (Topic, bool) { return getRow(v.topics, id) }
+func (v *View) GetTopicByID(id identity.Token) (Topic, bool) {
+	return copyTopic(v.topicIndex.byID.findRow(v.topics, id, func(row *Topic) bool { return row.ID == id }))
+}
 
 // Topics yields all topics by ascending name, internal and deleting ones included.
 func (v *View) Topics() iter.Seq[Topic] { return iterateRows(v.topicsByName) }
