@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,6 +16,8 @@ const (
 	maxEventsPerPoll = 256
 	// maxBusyTime is how long the loop may run without letting the runtime schedule other goroutines.
 	maxBusyTime = 2 * time.Millisecond
+	// It does not while the loops leave minSpareProcessorCount processors to them.
+	minSpareProcessorCount = 2
 )
 
 // poller is an epoll instance.
@@ -42,7 +45,7 @@ func newPoller(dispatch func(descriptor int, events Events)) (*poller, error) {
 	p.tryCollect = func(uintptr) bool {
 		hasEvents := p.collectEvents()
 		if !hasEvents {
-			p.busySince = time.Time{}
+			p.markWaiting()
 		}
 		return hasEvents
 	}
@@ -62,6 +65,7 @@ func newPoller(dispatch func(descriptor int, events Events)) (*poller, error) {
 }
 
 func (p *poller) close() {
+	p.markWaiting()
 	p.file.Close()
 	unix.Close(p.timerDescriptor)
 }
@@ -98,14 +102,27 @@ func (p *poller) collectEvents() bool {
 	return eventCount > 0
 }
 
-// limitBusyTime keeps a loop that never waits from starving other goroutines.
+// busyLoopCount is the number of pollers of the process whose busySince is set.
+var busyLoopCount atomic.Int32
+
+func (p *poller) markWaiting() {
+	if !p.busySince.IsZero() {
+		p.busySince = time.Time{}
+		busyLoopCount.Add(-1)
+	}
+}
+
+// limitBusyTime keeps loops that never wait from starving other goroutines. While those have processors of their own it
+// does not yield, because the loop would then wait for the wake-up of another thread, and lose its cache.
 func (p *poller) limitBusyTime() {
 	if now := time.Now(); p.busySince.IsZero() {
 		p.busySince = now
+		busyLoopCount.Add(1)
 	} else if now.Sub(p.busySince) > maxBusyTime {
 		p.busySince = now
-		wakeMonitorThread()
-		runtime.Gosched()
+		if wakeMonitorThread(); runtime.GOMAXPROCS(0)-int(busyLoopCount.Load()) < minSpareProcessorCount {
+			runtime.Gosched()
+		}
 	}
 }
 
