@@ -2,9 +2,11 @@ package storage
 
 import (
 	"fmt"
+	"unsafe"
 
 	"github.com/gammazero/deque"
 
+	"github.com/churnlog/churnlog/internal/base/prefetch"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 	"github.com/churnlog/churnlog/internal/core/storage/volume"
 	"github.com/churnlog/churnlog/internal/core/storage/wal"
@@ -57,9 +59,13 @@ func (s *Store) writeMarker(done func()) {
 }
 
 func (t *commitTracker) advance(durableEnd wal.Position) {
+	const prefetchDistance = 8
 	t.durableEnd = durableEnd
 	t.stall.Reset()
 	for t.waiters.Len() > 0 && t.waiters.Front().end <= durableEnd {
+		if t.waiters.Len() > prefetchDistance {
+			prefetch.Range(t.waiters.At(prefetchDistance).replica, 0, unsafe.Offsetof(Replica{}.checkpoint))
+		}
 		waiter := t.waiters.PopFront()
 		if waiter.done != nil {
 			waiter.done()
@@ -70,7 +76,10 @@ func (t *commitTracker) advance(durableEnd wal.Position) {
 		}
 		waiter.replica.unreportedSequence = waiter.sequence
 	}
-	for _, replica := range t.affectedReplicas {
+	for index, replica := range t.affectedReplicas {
+		if ahead := index + prefetchDistance; ahead < len(t.affectedReplicas) {
+			prefetch.Interface(t.affectedReplicas[ahead].owner)
+		}
 		sequence := replica.unreportedSequence
 		if replica.unreportedSequence = 0; !replica.isDeleted {
 			replica.owner.HandleDurable(sequence)

@@ -27,6 +27,18 @@ func (m *Machine) PrefetchState(depth int) {
 	}
 }
 
+// PrefetchReader implements statemachine.Prefetcher.
+func (m *Machine) PrefetchReader(depth int) {
+	switch depth {
+	case 0:
+		prefetch.Range(m, 0, 1)
+	case 1:
+		prefetch.Object(m.Reader)
+	default:
+		m.Reader.log.PrefetchReader()
+	}
+}
+
 // PrefetchCommand implements statemachine.Prefetcher.
 func (m *Machine) PrefetchCommand(command []byte) {
 	const batchPosition = commandHeaderBytes + producerOriginBytes + digestBytes

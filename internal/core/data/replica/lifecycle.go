@@ -56,8 +56,8 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 	r.storage = replicaStorage
 	r.machine = h.config.NewMachine(assignment, replicaStorage.Directory())
 	r.published.machine = r.machine
+	r.published.prefetcher, _ = r.machine.(statemachine.Prefetcher)
 	h.readTable.addState(assignment.GroupID, &r.published)
-	r.prefetcher, _ = r.machine.(statemachine.Prefetcher)
 	r.tasks = h.newLeaderTasks(assignment, r.machine)
 	var hasLazyFollowers func() bool
 	if assignment.Kind == statemachine.KindPartition { // no client waits for its followers

@@ -85,10 +85,10 @@ func prefetchReadyReplicas(replicas []*replica) {
 		if r.log.evictedIndex > r.log.compactedIndex {
 			prefetch.Start(r.group.GetEntriesAfter(0))
 		}
-		if r.prefetcher == nil || !raft.MayCommit(r.group) {
+		if !raft.MayCommit(r.group) || r.published.prefetcher == nil {
 			continue
 		}
-		machines = append(machines, r.prefetcher)
+		machines = append(machines, r.published.prefetcher)
 		prefetch.Elements(r.watches.listeners)
 		if r.proposals.appended.Len() > 0 {
 			prefetch.Object(r.proposals.appended.Front())
@@ -117,9 +117,9 @@ func (r *replica) prefetchEntries(entries []raft.Entry) {
 		prefetch.Object(r.proposals.appended.At(index))
 	}
 	r.watches.prefetchListeners()
-	if r.prefetcher != nil && len(entries) > 1 {
+	if r.published.prefetcher != nil && len(entries) > 1 {
 		for index := range entries {
-			r.prefetcher.PrefetchCommand(entries[index].Data)
+			r.published.prefetcher.PrefetchCommand(entries[index].Data)
 		}
 	}
 }

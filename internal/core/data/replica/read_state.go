@@ -19,8 +19,9 @@ type readState struct {
 	// quorum is nil unless the replica serves and is not sealed.
 	quorum *sharedQuorum
 	leader Leader
-	// machine never changes.
-	machine statemachine.Machine
+	// These never change. prefetcher is machine, or nil.
+	machine    statemachine.Machine
+	prefetcher statemachine.Prefetcher
 }
 
 // publishAppliedIndex follows the application of entries. With hasWatches, notifyWatches must follow.
@@ -98,6 +99,17 @@ func (t *readTable) appendStates(states []*readState, reads []Read) []*readState
 		states = append(states, state)
 	}
 	return states
+}
+
+// prefetchReaders loads what a reader uses of the machines of states, whose elements may be nil.
+func prefetchReaders(states []*readState) {
+	for depth := range statemachine.MaxReaderPrefetchDepth + 1 {
+		for _, state := range states {
+			if state != nil && state.prefetcher != nil {
+				state.prefetcher.PrefetchReader(depth)
+			}
+		}
+	}
 }
 
 // Watch follows the groups of confirmed reads, for a long poll.

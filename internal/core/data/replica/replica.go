@@ -44,7 +44,6 @@ type replica struct {
 
 	// A lane also uses these fields.
 	storage          *storage.Replica
-	prefetcher       statemachine.Prefetcher // machine, or nil
 	totals           totals
 	log              logUsage
 	appliedIndex     raft.Index

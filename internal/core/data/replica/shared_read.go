@@ -87,6 +87,9 @@ func (h *Host) TryConfirmReads(reads []Read) (isDone bool, wait *ProbeWait) {
 	arrivalRound, states := h.prober.getNextRound(), h.readTable.appendStates(make([]*readState, 0, stackReadCount), reads)
 	outcomes, isDeferred := make([]sharedOutcome, 0, stackReadCount), true
 	for index, state := range states {
+		if index%stackReadCount == 0 {
+			prefetchReaders(states[index:min(index+stackReadCount, len(states))])
+		}
 		if outcomes = append(outcomes, copyOutcome(state)); outcomes[index].quorum == nil {
 			return false, nil
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/gammazero/deque"
 
@@ -121,7 +122,7 @@ func (t *tail) evictEntries(now time.Time, isBusy bool) {
 		t.evictedSpans.PushBack(span)
 		t.spanBytes, t.evictedBytes = t.spanBytes-span.sizeBytes, t.evictedBytes+span.sizeBytes
 	}
-	affected := make([]*replica, 0, 64) // on the stack
+	var affected []*replica
 	for t.evictedBytes > maxEvictedBytes {
 		span := popSpan(&t.evictedSpans)
 		if t.evictedBytes -= span.sizeBytes; span.lastIndex > span.replica.log.compactedIndex {
@@ -140,7 +141,8 @@ func (t *tail) evictEntries(now time.Time, isBusy bool) {
 
 func popSpan(spans *deque.Deque[tailSpan]) tailSpan {
 	if spans.Len() > maxPrefetchedEntryCount {
-		prefetch.Object(&spans.At(maxPrefetchedEntryCount).replica.log)
+		const start = unsafe.Offsetof(replica{}.log) // the address of the field would load the replica, to check it for nil
+		prefetch.Range(spans.At(maxPrefetchedEntryCount).replica, start, start+unsafe.Sizeof(logUsage{}))
 	}
 	return spans.PopFront()
 }

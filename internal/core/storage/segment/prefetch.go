@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/churnlog/churnlog/internal/base/prefetch"
+import (
+	"unsafe"
+
+	"github.com/churnlog/churnlog/internal/base/prefetch"
+)
 
 // MaxPrefetchDepth is the length of the longest chain of pointers that Log.Prefetch follows.
 const MaxPrefetchDepth = 4
@@ -16,6 +20,13 @@ func (l *Log) Prefetch(depth int) {
 	case 2, 3, MaxPrefetchDepth:
 		l.files.prefetchLastTail(depth - 2)
 	}
+}
+
+// PrefetchReader loads what GetOffsets uses. It is safe for concurrent use.
+func (l *Log) PrefetchReader() {
+	const start = unsafe.Offsetof(l.layout)
+	prefetch.Range(l, unsafe.Offsetof(l.mutex), start+unsafe.Offsetof(l.layout.remote))
+	prefetch.Range(l, start+unsafe.Offsetof(l.layout.openOffset), start+unsafe.Sizeof(l.layout))
 }
 
 func (f *fileSet) prefetchLastTail(depth int) {
