@@ -77,7 +77,7 @@ type sharedPool struct {
 	takenBytes int
 	// reserveBytes counts in the same way those that flows have taken from their reserves.
 	reserveBytes int
-	epoch      uint64
+	epoch        uint64
 }
 
 // poolSize follows the commits of a node.
