@@ -85,7 +85,7 @@ func newRootCommand() *cobra.Command {
 		newForkCommand(),
 		newRemoteStorageCommand(),
 		newUpgradeCommand(),
-		newUserCommand(), newACLCommand(),
+		newUserCommand(), newACLCommand(), newQuotaCommand(),
 		newSecretCommand(),
 		newBenchCommand(),
 		newDevCommand(),

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/api/kafka"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/version"
@@ -40,6 +41,7 @@ func (n *node) newMetricsHandler() http.Handler {
 		collector{n},
 		clusterCollector{n},
 		timingCollector{n},
+		tenantCollector{n, admin.NewLagMeter(n.loop, n.core)},
 	)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

@@ -46,6 +46,7 @@ type node struct {
 	peerLoops  *eventloop.Pool
 	core       *core.Core
 	kafka      *kafka.Server
+	traffic    *tracing.TrafficMeter
 	telemetry  *telemetry.Service
 	traces     tracing.Collector
 	monitor    *tracing.Monitor

@@ -4,10 +4,12 @@ import (
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/core/service/telemetry"
 	"github.com/churnlog/churnlog/internal/platform/ossched"
+	"github.com/churnlog/churnlog/internal/platform/tracing"
 )
 
-// startTelemetry sets n.telemetry. The caller must call stop.
+// startTelemetry sets n.traffic and n.telemetry. The caller must call stop.
 func (n *node) startTelemetry() (stop func()) {
+	n.traffic = &tracing.TrafficMeter{Collector: &n.traces, FindTopicName: n.findTopicName}
 	worker := ossched.System{}.NewQueue("telemetry")
 	config := telemetry.Config{
 		Name:      n.config.Name,
@@ -22,7 +24,7 @@ func (n *node) startTelemetry() (stop func()) {
 			return telemetry.Appends{Latencies: latencies, Bytes: producedBytes, RefusedBatchCount: errorCount}
 		},
 		GetAppendStages: func() stage.Breakdown { return n.traces.GetBreakdown(stage.Produce) },
-		TakeTraffic:     n.traces.TakeTraffic,
+		TakeTraffic:     n.traffic.TakeTraffic,
 	}
 	started := make(chan *telemetry.Service)
 	n.loop.Post(func() { started <- telemetry.Start(config) })

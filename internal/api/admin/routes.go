@@ -77,6 +77,12 @@ func (s *server) listRoutes() map[requirement]map[string]http.HandlerFunc {
 		{access.AlterCluster}: {
 			"PATCH /v1/acls": serveJSON(s.changeACLs),
 		},
+		{access.DescribeQuotas}: {
+			"GET /v1/quotas": serveJSON(s.listQuotas),
+		},
+		{access.AlterClusterConfigs}: {
+			"PATCH /v1/quotas": serveJSON(s.changeQuotas),
+		},
 		{access.AdministerCluster}: {
 			"GET /debug/pprof/":        pprof.Index,
 			"GET /debug/pprof/cmdline": pprof.Cmdline,

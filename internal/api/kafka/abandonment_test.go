@@ -51,6 +51,7 @@ func listChangeRequests() []kmsg.Request {
 		}},
 		&kmsg.AlterUserSCRAMCredentialsRequest{Upsertions: []upsertion{newUpsertion("billing", account.SHA256)}},
 		&kmsg.DeleteTopicsRequest{TopicNames: []string{"events"}},
+		&kmsg.AlterClientQuotasRequest{Entries: []kmsg.AlterClientQuotasRequestEntry{newQuotaEntry("consumer_byte_rate", 1e9, quotaPart{Type: "user"})}},
 		&kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
 			ResourceType: kmsg.ACLResourceTypeGroup, ResourceName: "billing", Principal: "User:*", Host: "*",
 			Operation: kmsg.ACLOperationRead, PermissionType: kmsg.ACLPermissionTypeAllow,
@@ -129,7 +130,7 @@ func (h *harness) waitForDisconnects() {
 func TestEveryChangingAPIIsListedAndHasAnEffect(t *testing.T) {
 	h := newChangeHarness(t)
 	client, keys := h.logIn("admin"), []kmsg.Key{kmsg.Produce, kmsg.InitProducerID, kmsg.Fetch, kmsg.Heartbeat, kmsg.DescribeACLs, kmsg.DescribeProducers}
-	keys = append(keys, kmsg.ElectLeaders, kmsg.DescribeUserSCRAMCredentials) // they change nothing
+	keys = append(keys, kmsg.ElectLeaders, kmsg.DescribeUserSCRAMCredentials, kmsg.DescribeClientQuotas) // they change nothing
 	for _, request := range listChangeRequests() {
 		effectCount := h.countEffects()
 		client.callAPI(request)

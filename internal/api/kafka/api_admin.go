@@ -24,6 +24,8 @@ func listAdminAPIs() []*api {
 		newAPI(kmsg.ElectLeaders, 1, 2, access.AlterCluster, serveAdminAPI((*adminCall).electLeaders)),
 		newAPI(kmsg.DescribeUserSCRAMCredentials, 0, 0, access.DescribeRules, serveAdminAPI((*adminCall).describeUsers)),
 		newAPI(kmsg.AlterUserSCRAMCredentials, 0, 0, access.AlterCluster, prepareAlterUsers),
+		newAPI(kmsg.DescribeClientQuotas, 0, 1, access.DescribeQuotas, serveAdminAPI(describeQuotas)),
+		newAPI(kmsg.AlterClientQuotas, 0, 1, access.AlterClusterConfigs, serveAdminAPI(alterQuotas)),
 		newAPI(kmsg.DescribeACLs, 0, 3, access.DescribeRules, serveAdminAPI((*adminCall).describeACLs)),
 		newAPI(kmsg.CreateACLs, 0, 3, access.AlterCluster, serveAdminAPI((*adminCall).createACLs)),
 		newAPI(kmsg.DeleteACLs, 0, 3, access.AlterCluster, serveAdminAPI((*adminCall).deleteACLs)),

@@ -37,6 +37,7 @@ type connection struct {
 	handover     handover.State
 	abandonment  abandonment
 	transactions transaction.Session
+	throttle     throttle
 	silenceTimer *time.Timer // belongs to the writer; see disconnectAfterSilence
 	// suspendedTickNumber belongs to the monitorQueue. It is 0 unless the connection is suspended.
 	suspendedTickNumber int64

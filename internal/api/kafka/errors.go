@@ -10,6 +10,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/errcode"
+	"github.com/churnlog/churnlog/internal/base/quota"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/control/placement"
 	"github.com/churnlog/churnlog/internal/core/data/participant"
@@ -67,6 +68,8 @@ var (
 		{metadata.ErrTooManyUsers, kerr.PolicyViolation},
 		{acl.ErrInvalidRule, kerr.InvalidRequest},
 		{metadata.ErrUserNotFound, kerr.InvalidRequest},
+		{quota.ErrInvalidRule, kerr.InvalidRequest},
+		{metadata.ErrTooManyQuotas, kerr.PolicyViolation},
 		{metadata.ErrTooManyACLs, kerr.PolicyViolation},
 		{errcode.ErrInvalidArgument, kerr.InvalidRequest},
 	}

@@ -256,6 +256,8 @@ func (c *fakeCluster) Submit(request controller.Request, done func(*metadata.Vie
 		err = errcode.ErrUnavailable
 	case request.CreateTopic != nil:
 		err = c.createTopic(*request.CreateTopic)
+	case request.ChangeQuotas != nil:
+		err = c.commitOperation(metadata.Operation{ChangeQuotas: request.ChangeQuotas})
 	case request.ChangeACLs != nil:
 		err = c.commitOperation(metadata.Operation{ChangeACLs: request.ChangeACLs})
 	case request.ChangeCredentials != nil || request.DeleteUser != nil:

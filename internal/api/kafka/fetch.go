@@ -37,6 +37,7 @@ type fetch struct {
 	// session may be nil. Otherwise targets has only its active partitions.
 	session    *fetchSession
 	zone       *zoneFetch // nil without a rack
+	throttle   fetchThrottle
 	hasWaited  bool
 	partitions []fetchedPartition // parallel to targets
 	// mayDelayMove builds these sets when it first needs them.
@@ -101,6 +102,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
 	c.resolveTargets(c.writer, current, f.targets)
+	f.awaitThrottle()
 	if f.zone = newZoneFetch(f); f.zone != nil {
 		if err := f.zone.redirectToFollowers(); err != nil {
 			return err
@@ -125,9 +127,11 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	}
 	f.recordHintlessClient()
 	f.chargeBacklogBytes()
+	f.chargeQuota()
 	f.traceOutcome()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
 	c.writer.Process(f.recordBytes+f.countResponsePartitions()*maxFetchPartitionBytes, func() { err = f.writeResponse() })
+	f.recordShare()
 	f.finishSessionRequest()
 	return err
 }

@@ -132,7 +132,7 @@ func (f *fetch) hasUnreadRecords() bool {
 
 func (f *fetch) isReadable(index int) bool {
 	fetched := &f.partitions[index]
-	return f.targets[index].errorCode == 0 && fetched.offset < f.getLimit(fetched.offsets) && fetched.miss == nil
+	return f.targets[index].errorCode == 0 && fetched.offset < f.getLimit(fetched.offsets) && fetched.miss == nil && !f.throttle.omitsRecords
 }
 
 // fillBuffer offloads readPartitions unless the buffer is small and all records are in memory.

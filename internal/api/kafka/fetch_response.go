@@ -45,7 +45,7 @@ func (f *fetch) writeResponse() error {
 }
 
 func (e *fetchEncoder) appendBody(f *fetch) {
-	e.Tail = kbin.AppendInt32(e.Tail, 0) // throttle time
+	e.Tail = kbin.AppendInt32(e.Tail, int32(f.throttle.duration.Milliseconds()))
 	if e.version >= 7 {
 		e.Tail = kbin.AppendInt16(e.Tail, 0) // error code
 		e.Tail = kbin.AppendInt32(e.Tail, f.session.getID())

@@ -57,7 +57,7 @@ func (s *Server) monitorShard(monitored *shard, monitor *eventloop.Coroutine) {
 		monitor.Suspend()
 		checkedCount, checksPerTask, now := 0, max(maxChecksPerBatch/len(s.shards), 1), time.Now()
 		monitored.checks.runTick(now, func(c *connection) {
-			c.abandonment.observeSocket(c.input.IsAwaitingInput(), now)
+			c.abandonment.observeSocket(c.input.IsAwaitingInput() || c.isThrottledWhileIdle(), now)
 			c.enforceTimeouts()
 		}, func() {
 			if checkedCount++; checkedCount%checksPerTask == 0 {

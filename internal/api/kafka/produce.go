@@ -290,7 +290,9 @@ func (p *produce) writeResponse() error {
 	if p.isLocal {
 		c.handover.Producer.FinishLocalRequest()
 	}
-	c.server.counters.recordProduce(appendedBytes, time.Since(p.startedAt))
+	latency := time.Since(p.startedAt)
+	c.server.counters.recordProduce(appendedBytes, latency)
+	throttleTime := p.settleThrottle(latency)
 
 	if p.acks == 0 {
 		if lastErrorCode != 0 { // a disconnect is the only way to make the client refresh its metadata
@@ -301,7 +303,7 @@ func (p *produce) writeResponse() error {
 	if c.handover.Producer.IsOutputClosed() { // a failed write would end the input too
 		return nil
 	}
-	p.response.ThrottleMillis = int32(c.handover.GetThrottleTime().Milliseconds())
+	p.response.ThrottleMillis = int32(max(throttleTime, c.handover.GetThrottleTime()).Milliseconds())
 	if len(hints.brokers) > 0 {
 		hints.brokers = p.redirectProducer(hints.brokers)
 	}

@@ -46,6 +46,9 @@ func (c *connection) readRequest() error {
 		c.shard.checks.resumeConnection(c)
 		received.trace.Start()
 	})
+	if err == nil {
+		err = c.throttleRequest(received, frame.SizeBytes)
+	}
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/fairshare"
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
+	"github.com/churnlog/churnlog/internal/api/kafka/ratelimit"
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
@@ -66,6 +68,8 @@ type Server struct {
 	omittedNodes  omittedNodes
 	departure     departure
 	formerBrokers handover.FormerBrokers
+	quotas        ratelimit.Limiter
+	shares        *fairshare.Scheduler
 
 	startTime time.Time
 	// isRestart is true if the node was already a member at startTime.
@@ -117,6 +121,7 @@ func NewServer(config Config) *Server {
 		shards:          newShards(config.Loops, config.Traces),
 		config:          config,
 		apis:            listAPIs(),
+		shares:          fairshare.NewScheduler(max(config.BufferScale, 1)),
 		views:           viewSynchronizer{loop: loop, cluster: config.Cluster},
 		receiveMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),
 		pendingMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),

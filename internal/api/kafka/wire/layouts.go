@@ -6,6 +6,7 @@ import "github.com/twmb/franz-go/pkg/kmsg"
 var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.AddOffsetsToTxn:              scanAddOffsetsToTxn,
 	kmsg.AddPartitionsToTxn:           scanAddPartitionsToTxn,
+	kmsg.AlterClientQuotas:            scanAlterQuotas,
 	kmsg.AlterConfigs:                 scanAlterConfigs,
 	kmsg.AlterPartitionAssignments:    scanAlterReassignments,
 	kmsg.AlterUserSCRAMCredentials:    scanAlterUsers,
@@ -20,6 +21,7 @@ var layouts = [kmsg.MaxKey + 1]func(*layoutScanner){
 	kmsg.DeleteRecords:                scanDeleteRecords,
 	kmsg.DeleteTopics:                 scanDeleteTopics,
 	kmsg.DescribeACLs:                 scanACL,
+	kmsg.DescribeClientQuotas:         scanDescribeQuotas,
 	kmsg.DescribeCluster:              scanDescribeCluster,
 	kmsg.DescribeConfigs:              scanDescribeConfigs,
 	kmsg.DescribeGroups:               scanDescribeGroups,

@@ -16,6 +16,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
@@ -93,6 +96,17 @@ func (r *Reader) AwaitFrame(maxMessageBytes uint32, onStart func()) (frame Frame
 	frame.SizeBytes = SizePrefixBytes + int(messageBytes)
 	_, err = r.input.Peek(min(frame.SizeBytes, ReadBufferBytes))
 	return frame, err
+}
+
+// PeekHeader follows AwaitFrame. clientID is valid until ReceiveFrame, and empty if it exceeds the read buffer. key is -1 if the frame has no header.
+func (r *Reader) PeekHeader(frameBytes int) (key kmsg.Key, clientID []byte) {
+	buffered, _ := r.input.Peek(min(frameBytes, ReadBufferBytes)) // AwaitFrame has buffered the bytes
+	header := kbin.Reader{Src: buffered[SizePrefixBytes:]}
+	key = kmsg.Key(header.Int16())
+	if header.Span(int16Bytes + int32Bytes); !header.Ok() { // version, correlation ID
+		return -1, nil
+	}
+	return key, header.Span(max(int(header.Int16()), 0))
 }
 
 // ReceiveFrame passes the frame without its size prefix to handle, which must not retain it. The

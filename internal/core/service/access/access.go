@@ -18,6 +18,7 @@ const (
 	operationMonitor
 	operationDescribeRules
 	operationAdminister
+	operationDescribeQuotas
 )
 
 // Permission is an operation on a type of resource.
@@ -34,11 +35,14 @@ var (
 	MonitorCluster = Permission{operationMonitor, acl.Cluster}
 	// DescribeRules needs a rule that allows Describe on the cluster. No role below admin may see the names of users.
 	DescribeRules = Permission{operationDescribeRules, acl.Cluster}
+	// DescribeQuotas needs a rule that allows DescribeConfigs on the cluster, for the same reason.
+	DescribeQuotas = Permission{operationDescribeQuotas, acl.Cluster}
 	// AdministerCluster is a permission of admins only.
 	AdministerCluster = Permission{operationAdminister, acl.Cluster}
 
-	DescribeCluster = Permission{acl.Describe, acl.Cluster}
-	AlterCluster    = Permission{acl.Alter, acl.Cluster}
+	DescribeCluster     = Permission{acl.Describe, acl.Cluster}
+	AlterCluster        = Permission{acl.Alter, acl.Cluster}
+	AlterClusterConfigs = Permission{acl.AlterConfigs, acl.Cluster}
 	// IdempotentWriteCluster also follows from Write on any topic.
 	IdempotentWriteCluster = Permission{acl.IdempotentWrite, acl.Cluster}
 
@@ -101,6 +105,8 @@ func CheckPermission(subject Subject, permission Permission, resourceName string
 		required = "describe on the cluster and on all topics, groups and transactional IDs"
 	case DescribeRules:
 		required = "describe on the cluster"
+	case DescribeQuotas:
+		required = "describe-configs on the cluster"
 	}
 	if subject.Role.Includes(minRole) {
 		return fmt.Errorf("requires %s, which an ACL denies user %q", required, subject.Name)
@@ -118,6 +124,8 @@ func (s Subject) hasPermission(permission Permission, name string) bool {
 			s.hasPermissionForAll(DescribeTransactionalID)
 	case DescribeRules:
 		return s.applyRules(DescribeCluster, "", false, nil)
+	case DescribeQuotas:
+		return s.applyRules(Permission{acl.DescribeConfigs, acl.Cluster}, "", false, nil)
 	case IdempotentWriteCluster:
 		return s.applyRules(permission, "", isAllowed, nil) || s.hasPermission(WriteTopic, "")
 	case CreateTopic:

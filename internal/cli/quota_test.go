@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/node/nodetest"
+)
+
+func TestQuotasAreSetListedAndDeleted(t *testing.T) {
+	t.Parallel()
+	shell := newTestShell(t, nodetest.StartCluster(t, 1)[0].AdminListenAddress)
+	shell.requireExit(exitSuccess, "quota set --default-user --producer-rate 10MB/s --consumer-rate 1MiB")
+	shell.requireExit(exitSuccess, "quota set --client-id importer --producer-rate 5000 --consumer-rate 1")
+	shell.requireExit(exitSuccess, "quota set --client-id importer --consumer-rate None")
+	require.Regexp(t, `\n- +importer +5.*/s +-\n\(default\) +- +10MB/s +1.*MiB/s\n$`, shell.requireExit(exitSuccess, "quota list").stdout)
+
+	for _, arguments := range []string{
+		"set --producer-rate 1", "set --default-user", "set --default-user --producer-rate 0", "set team --default-user --producer-rate 1", "delete",
+	} {
+		shell.requireExit(exitUsage, "quota "+arguments)
+	}
+	require.Contains(t, shell.requireExit(exitFailure, "quota set absent --producer-rate 1").stderr, "user not found")
+	require.Contains(t, shell.requireExit(exitFailure, "quota delete --default-client-id").stderr, "quota not found")
+	shell.requireExit(exitSuccess, "quota delete --default-user")
+	expected := admin.Quota{QuotaEntity: admin.QuotaEntity{ClientID: "importer"}, ProducerByteRate: new(int64(5000))}
+	require.Equal(t, []admin.Quota{expected}, requireDocument[admin.QuotaList](shell, "quota list").Quotas)
+}
