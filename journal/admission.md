@@ -124,9 +124,12 @@ Three simulated nodes with links of 40 MiB/s, and 80 MiB/s offered to the 700 pa
 | Reserves in flight | Committed, MiB/s | Dropped messages | Sent, MiB | Copies afterward |
 | --- | --- | --- | --- | --- |
 | Unbounded | 37, then 30 | 15,830 | 537 | 125 |
-| **Twice the pool** | 39 | 0 | 506 | 0 |
+| **8 MiB** | 39 | 0 | 506 | 0 |
 | Unbounded; one follower at 20 MiB/s | 38, then 26 to 31 | 16,530 | 420 | 23 to the fast follower |
-| **Twice the pool**; the same | 39 | 11,201 | 399 | 0 to the fast follower |
+| **8 MiB**; the same | 39 | 11,201 | 399 | 0 to the fast follower |
+
+The bound was twice the pool at first, which did not help on the machines: they still dropped 5,000 to 8,600 messages a second. By calculation, a congested link counted as
+distant, the pool grew by two of its round trips to 28 MiB, and the bound with it. The bound is now constant, and the round trip of a group is its lowest service time, which rises by 1 ms a second.
 
 The excess now waits in the admission queue. A partition with nothing in flight still adds up to 4 KiB, so that idle partitions do not wait for busy ones.
 Entries for a follower that is slower than the quorum are still dropped and repeated. Pausing them at the link was not tried.
@@ -148,7 +151,7 @@ Groups take turns in one queue. A proposal needs a token per byte, and returns t
 | Tokens | Withdrawn while |
 | --- | --- |
 | A [pool](../docs/architecture.md#limits-that-follow-the-machine) that all groups share, refilled every second | 32 MiB times the buffer scale wait for the disk, or the WAL is near its budget |
-| 64 KiB per partition, and twice the pool for all together; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
+| 64 KiB per partition, and 8 MiB for all together; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
 
 A leader whose producers outrun a required move also limits their rate in this queue. The time before admission is *queue time*, and
 that from there to the commit *service time*. The pacing of copies reads only service time, and node health neither.

@@ -33,3 +33,18 @@ func TestPoolGrowsOnlyWhileTheNodeDrainsItQuickly(t *testing.T) {
 		require.Len(t, s.grants, test.expectedCount, name)
 	}
 }
+
+func TestCongestionDoesNotGrowThePool(t *testing.T) {
+	f := newFixture()
+	f.SetBufferScale(4)
+	s, serviceTime := f.newSource(largeBytes, 1e6), 5*time.Millisecond
+	for endTime := f.now.Add(10 * time.Second); f.admitAfter(0) && f.now.Before(endTime); s.releaseGrants(len(s.grants)) {
+		f.now = f.now.Add(serviceTime)
+		for index := range s.grants {
+			f.RecordCommit(&s.grants[index], f.now)
+		}
+		serviceTime = 300 * time.Millisecond
+		s.flow.SetDistant(true)
+	}
+	require.Len(t, s.grants, poolProposalCount)
+}

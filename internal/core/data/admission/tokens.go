@@ -14,11 +14,14 @@ const (
 	// node whose disk or peers are slow so keeps a short queue. It measures that rate every poolSampleInterval.
 	poolDrainTime      = 20 * time.Millisecond
 	poolSampleInterval = 200 * time.Millisecond
+	// A congested link looks distant too, and a larger pool would lengthen its queue. So the round trip of a flow
+	// is its lowest service time, which rises by one millisecond per roundTripDriftDivisor milliseconds.
+	roundTripDriftDivisor = 1000
 	// DefaultReservedBytes is enough that small appends do not wait behind large ones.
 	DefaultReservedBytes = 64 << 10
-	// The reserves of all partitions together have up to reservesPerPool times the size of the pool in flight. Thousands of them would
+	// The reserves of all partitions together have up to maxReserveBytes in flight. Thousands of them would
 	// otherwise overflow the links, whose lost entries are then sent again. A flow with nothing in flight may always add maxExemptBytes.
-	reservesPerPool = 2
+	maxReserveBytes = 8 << 20
 	maxExemptBytes  = 4 << 10
 	// maxRateCredit is how much unused time a flow with a rate limit can make up for. It
 	// exceeds MaxBatchInterval, so that waiting for a batch does not lower the rate.
@@ -47,6 +50,9 @@ type Flow struct {
 	// With a rate limit, the admitted proposals have used up the time until pacedUntil.
 	bytesPerSecond int64
 	pacedUntil     time.Time
+	// minServiceTime is as of committedAt, the last commit.
+	minServiceTime time.Duration
+	committedAt    time.Time
 }
 
 // NewFlow returns a Flow that can have reservedBytes in flight without the shared pool.
@@ -96,8 +102,14 @@ func (s *poolSize) recordCommit(grant *Grant, serviceTime time.Duration, now tim
 		*s = poolSize{sizeBytes: min(int(sizeBytes), s.maxBytes), maxBytes: s.maxBytes, startedAt: now}
 	}
 	s.committedBytes += grant.sizeBytes
-	if grant.isDistant {
-		s.minDistantServiceTime = min(cmp.Or(s.minDistantServiceTime, serviceTime), serviceTime)
+	flow := grant.flow
+	if flow.committedAt.IsZero() {
+		flow.minServiceTime = serviceTime
+	} else {
+		flow.minServiceTime = min(serviceTime, flow.minServiceTime+now.Sub(flow.committedAt)/roundTripDriftDivisor)
+	}
+	if flow.committedAt = now; grant.isDistant {
+		s.minDistantServiceTime = min(cmp.Or(s.minDistantServiceTime, flow.minServiceTime), flow.minServiceTime)
 	}
 }
 
@@ -110,14 +122,13 @@ func (q *Queue) RefillPool() { q.pool = sharedPool{epoch: q.pool.epoch + 1} }
 
 func (q *Queue) takeTokens(grant *Grant, pressure Pressure) bool {
 	flow, now := grant.flow, grant.admittedAt
-	poolBytes := max(q.poolSize.sizeBytes, minSharedBytes)
 	switch {
 	case flow.bytesPerSecond > 0 && now.Before(flow.pacedUntil):
 		return false
-	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes && (q.pool.reserveBytes < reservesPerPool*poolBytes || flow.isExempt(grant.sizeBytes)):
+	case pressure < PressureCritical && grant.sizeBytes <= flow.reservedBytes && (q.pool.reserveBytes < maxReserveBytes || flow.isExempt(grant.sizeBytes)):
 		flow.reservedBytes -= grant.sizeBytes
 		q.pool.reserveBytes += grant.sizeBytes
-	case pressure < PressureHigh && q.pool.takenBytes < poolBytes:
+	case pressure < PressureHigh && q.pool.takenBytes < max(q.poolSize.sizeBytes, minSharedBytes):
 		q.pool.takenBytes += grant.sizeBytes
 		grant.isShared = true
 	default:
