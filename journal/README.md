@@ -118,6 +118,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 
 - [Security from one secret](security-from-one-secret.md)
 - [ACLs](acls.md)
+- [Quotas, and a fair share under overload](fair-share.md)
 - [Client certificates and tokens](certificates-and-tokens.md)
 - [The consumer protocol](consumer-protocol.md)
 - [Where commands retry and wait](admin-client.md)

@@ -35,6 +35,11 @@ func (tenantCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c tenantCollector) Collect(output chan<- prometheus.Metric) {
 	totals := c.node.traffic.GetTotals()
+	for name := range totals.UserBytes { // a counter must exist before its first increase
+		if _, exists := totals.ThrottledMicros[name]; !exists {
+			totals.ThrottledMicros[name] = [stage.CauseCount]uint64{}
+		}
+	}
 	samples := sampleList{newGauge("kafka_overload_limit_bytes", c.node.kafka.GetOverloadLimit(),
 		"Appended bytes per second, or their equivalent, that the overloaded node divides among its tenants; 0 without a limit.")}
 	for kind := range stage.KindCount {

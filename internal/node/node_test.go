@@ -166,5 +166,6 @@ func requireDocumentedMetrics(t *testing.T, page string) {
 	documented := listMetrics("(?m)^\\| `(churnlog_\\w+)[^|]*\\| (\\w+) \\|", string(manual))
 	// These have series only while a node is down or unhealthy. See TestMemberMetricsNameUnreachableAndUnhealthyNodes.
 	exported := append(listMetrics(`(?m)^# TYPE (churnlog_\w+) (\w+)$`, page), "churnlog_cluster_unreachable_replicas gauge", "churnlog_cluster_node_problem gauge")
+	exported = append(exported, "churnlog_consumer_group_lag_records gauge") // see TestMetricsNameTopicsUsersAndLaggingGroups
 	require.ElementsMatch(t, exported, documented, "list A has the exported metrics, and list B the rows of docs/metrics.md")
 }

@@ -127,6 +127,25 @@ func TestProducerAboveItsQuotaIsToldAndHeldUntilTheQuotaChanges(t *testing.T) {
 	requireCode(t, nil, client.receiveResponse(creation).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode)
 }
 
+func TestNewConnectionToAnOverloadedNodeStartsWithSmallResponses(t *testing.T) {
+	h := newHarness(t, Config{})
+	topic := h.createTopic("events", 1)
+	h.appendBatches(topic.Groups[0], newSizedBatch(10_000), 50)
+	countRecords := func(client *rawClient) int {
+		return len(decodeValues(t, client.fetchPartitions(newFetchRequest(topic, 0))[0].RecordBatches))
+	}
+	require.Equal(t, 50, countRecords(h.connect()))
+
+	// The samples are in the future, so no request of this test ends their interval.
+	flow, now := h.server.shares.NewFlow("", quota.Produce), time.Now().Add(time.Hour)
+	flow.RecordRequest("bulk", 1, time.Millisecond, now)
+	flow.RecordRequest("bulk", 1<<30, time.Minute, now.Add(time.Second))
+	client := h.connect()
+	for _, expectedCount := range []int{6, 13, 26, 50} {
+		require.Equal(t, expectedCount, countRecords(client))
+	}
+}
+
 func TestConsumerAboveItsQuotaGetsNoRecordsOnAnyConnection(t *testing.T) {
 	h := newQuotaHarness(t)
 	topic := h.createTopic("events", 1)

@@ -17,6 +17,10 @@ import (
 // request waits before it is read, so it holds no memory and TCP stops its client. A response announces the wait
 // for a quota (KIP-219). It does not announce that for a share, which has already passed.
 
+// On an overloaded node, the response to a connection's first Fetch request has at most firstFetchBytes, and each later one twice as many.
+// A client that closes its connections at each leader change discards the responses in flight, and asks for the same backlog again.
+const firstFetchBytes = 64 << 10
+
 // throttle is the limits of one connection. It belongs to the strand.
 type throttle struct {
 	// These three are nil before the first Produce or Fetch request.
@@ -26,6 +30,8 @@ type throttle struct {
 	hadQuotas bool
 	// isHolding is set while the reader delays a Produce request.
 	isHolding bool
+	// maxFetchBytes was the limit of the last response on an overloaded node.
+	maxFetchBytes int32
 	// fetchedTopic had the most bytes in the last response with records.
 	fetchedTopic     topicKey
 	fetchedTopicName string
@@ -135,12 +141,22 @@ type fetchThrottle struct {
 	duration time.Duration
 }
 
+func (f *fetch) limitBytes(maxBytes int64) {
+	if maxBytes < int64(f.request.MaxBytes) {
+		f.request.MaxBytes, f.connection.previousFetch.isBufferFull = int32(maxBytes), true // the limit is the server's
+	}
+}
+
 // awaitThrottle follows resolveTargets.
 func (f *fetch) awaitThrottle() {
 	c, t := f.connection, &f.connection.throttle
+	if t.maxFetchBytes < maxFetchBytes {
+		if t.maxFetchBytes = max(2*t.maxFetchBytes, firstFetchBytes); c.server.shares.IsOverloaded() {
+			f.limitBytes(int64(t.maxFetchBytes))
+		}
+	}
 	if rate := t.quotas.GetRate(quota.Fetch); rate > 0 {
-		// Half a second of the quota keeps the throttle time short.
-		f.request.MaxBytes, c.previousFetch.isBufferFull = int32(min(int64(f.request.MaxBytes), rate/2+1)), true
+		f.limitBytes(rate/2 + 1) // keeps the throttle time short
 		for now := time.Now(); t.quotas.GetThrottleTime(quota.Fetch, now) > 0 && !f.throttle.omitsRecords; now = time.Now() {
 			if f.throttle.omitsRecords = f.isWaitOver() || !c.reserveLongPoll(f.call); !f.throttle.omitsRecords {
 				c.writer.SuspendUntil(sched.GetEarlier(now.Add(t.quotas.GetThrottleTime(quota.Fetch, now)), f.getDeadline()))

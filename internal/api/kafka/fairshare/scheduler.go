@@ -28,8 +28,9 @@ const (
 	burstTime   = 100 * time.Millisecond
 	maxWaitTime = 8 * time.Second
 	// Beyond maxTenantCount, the new tenants of a user share one for each direction.
-	maxTenantCount = 10_000
-	maxIdleTime    = 10 * time.Second
+	maxTenantCount   = 10_000
+	maxIdleTime      = 10 * time.Second
+	overloadHoldTime = time.Second
 	// maxBaselineStep bounds the ratio of one interval's latency to the baseline, so that stalls hardly raise it.
 	maxBaselineStep = 10
 )
@@ -57,11 +58,13 @@ type tenant struct {
 type Scheduler struct {
 	// baselines has, by direction, the time.Duration of a typical request without overload, or 0.
 	baselines [quota.DirectionCount]atomic.Int64
+	// isOverloaded holds for overloadHoldTime after overloadedAt, the last interval with saturation or a limit.
+	isOverloaded atomic.Bool
 
-	mutex      sync.Mutex
-	tenants    map[tenantKey]*tenant
-	adjustedAt time.Time
-	controller controller
+	mutex                    sync.Mutex
+	tenants                  map[tenantKey]*tenant
+	adjustedAt, overloadedAt time.Time
+	controller               controller
 }
 
 // NewScheduler returns a Scheduler for a node with bufferScale times the cores and memory of a small one.
@@ -76,6 +79,9 @@ func (s *Scheduler) GetRateLimit(now time.Time) float64 {
 	s.adjustIfDue(now)
 	return s.controller.rateLimit
 }
+
+// IsOverloaded reports whether requests have recently queued, even without a quiet tenant. It takes no lock.
+func (s *Scheduler) IsOverloaded() bool { return s.isOverloaded.Load() }
 
 // getBaseline never returns less for reads than for appends, because a read may have to confirm the leadership with a quorum.
 func (s *Scheduler) getBaseline(direction quota.Direction) time.Duration {
@@ -105,7 +111,9 @@ func (s *Scheduler) adjustIfDue(now time.Time) {
 	}
 	if isSaturated || wasLimiting {
 		s.sumQuietSamples(&observed)
+		s.overloadedAt = now
 	}
+	s.isOverloaded.Store(now.Sub(s.overloadedAt) < overloadHoldTime)
 	s.updateBaselines(&observed, s.controller.isLatencyUsual(&observed, now))
 	s.controller.adjustLimit(&observed, now)
 	if s.controller.rateLimit > 0 {

@@ -204,6 +204,7 @@ func TestLimitEndsWithTheOverloadEvenIfTheUsualLoadMissesTheTarget(t *testing.T)
 	busy.bytesPerSecond = 4 * testCapacity
 	m.runFor(10 * time.Second)
 	require.Positive(t, m.scheduler.GetRateLimit(m.now))
+	require.True(t, m.scheduler.IsOverloaded())
 	busy.bytesPerSecond, m.fixedLatency = 0.65*testCapacity, 30*time.Millisecond
 	m.runFor(30 * time.Second)
 	m.runFor(10*time.Second, busy)

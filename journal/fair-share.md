@@ -1,0 +1,1 @@
+# Quotas, and a fair share under overload
