@@ -51,12 +51,17 @@ type ProbeWait struct {
 	done     func()
 }
 
-// isDecided removes the confirmed quorums. It also holds if the first of the others has failed.
+// isDecided removes the confirmed quorums. It also holds if the first of the others has failed, or
+// has lost its last group and so follows no further response.
 func (w *ProbeWait) isDecided() bool {
 	for len(w.quorums) > 0 && w.quorums[0].hasConfirmed(w.round) {
 		w.quorums = w.quorums[1:]
 	}
-	return len(w.quorums) == 0 || w.round <= w.quorums[0].probedRound && w.quorums[0].possibleRound < w.round
+	if len(w.quorums) == 0 {
+		return true
+	}
+	first := w.quorums[0]
+	return first.memberCount == 0 || w.round <= first.probedRound && first.possibleRound < w.round
 }
 
 // sharedOutcome is a copy of a readState.
@@ -172,6 +177,7 @@ func (s *sharedProber) joinQuorum(digest uint64, group *raft.Group) *sharedQuoru
 func (s *sharedProber) leaveQuorum(q *sharedQuorum) {
 	if q.memberCount--; q.memberCount == 0 {
 		delete(s.quorums, q.digest)
+		s.hasChanged = true
 	}
 }
 

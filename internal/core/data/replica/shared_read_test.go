@@ -83,3 +83,14 @@ func TestAppendConfirmsSharedLongPoll(t *testing.T) {
 		require.Zero(t, reads[0].PendingRound)
 	})
 }
+
+func TestSharedReadEndsItsWaitWhenItsLeadershipEnds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, wait := f.leader.Host.TryConfirmReads([]replica.Read{{GroupID: f.groupID}})
+		require.NotNil(t, wait)
+		f.leader.HandOverLeadership()
+		hasWaited := false
+		f.leader.Host.AwaitProbes(wait, func() { hasWaited = true })
+		require.Less(t, f.WaitUntil("the wait for probes ends", func() bool { return hasWaited }), replica.MaxProbeWaitTime/2)
+	})
+}
