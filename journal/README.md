@@ -35,6 +35,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [The page cache and direct I/O](page-cache.md)
 - [Bulk work and the queue of the disk](disk-scheduling.md)
 - [Refills on receivers that lack CPU time](starved-receivers.md)
+- [Pacing background work by the tail](pacing-by-the-tail.md)
 - [Stalls on one machine, and cold reads](cold-reads.md)
 - [Full disks](full-disks.md)
 - [Retention](retention.md)
@@ -53,6 +54,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Few followers per leader](few-followers.md)
 - [One model of load](load-model.md)
 - [Leaders that follow measured stalls](stalled-leaders.md)
+- [Handovers of thousands of leaders](mass-handovers.md)
 - [One copy per rebuild](one-copy-per-rebuild.md)
 - [Repair by risk, and a default replica count that grows](repair-by-risk.md)
 - [Catch-up by pulling files](catch-up.md)
