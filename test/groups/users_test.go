@@ -30,7 +30,11 @@ func newSecuredFixture(t *testing.T, partitionCount int32) *fixture {
 func (f *fixture) createUser(name, role string) *kadm.Client {
 	_, err := f.nodes[0].NewClient().CreateUser(f.ctx, admin.CreateUserRequest{Name: name, Role: role, Password: authtest.Password})
 	require.NoError(f.t, err)
-	return kadm.NewClient(f.newClient(kgo.Dialer(f.nodes[0].LoadCredentials().DialTLS), kgo.SASL(plain.Auth{User: name, Pass: authtest.Password}.AsMechanism())))
+	return kadm.NewClient(f.newUserClient(name))
+}
+
+func (f *fixture) newUserClient(name string) *kgo.Client {
+	return f.newClient(kgo.Dialer(f.nodes[0].LoadCredentials().DialTLS), kgo.SASL(plain.Auth{User: name, Pass: authtest.Password}.AsMechanism()))
 }
 
 func TestOneUserCannotFillAShard(t *testing.T) {

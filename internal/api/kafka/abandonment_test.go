@@ -30,6 +30,7 @@ func listChangeRequests() []kmsg.Request {
 		&kmsg.JoinGroupRequest{Group: "billing"},
 		&kmsg.SyncGroupRequest{Group: "billing"},
 		&kmsg.LeaveGroupRequest{Version: 3, Group: "billing", Members: []kmsg.LeaveGroupRequestMember{{InstanceID: new("static")}}},
+		&kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: "billing", MemberID: "member"},
 		&kmsg.DeleteGroupsRequest{Groups: []string{"billing"}},
 		&kmsg.OffsetDeleteRequest{Group: "billing"},
 		&kmsg.InitProducerIDRequest{TransactionalID: new("orders")},

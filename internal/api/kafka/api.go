@@ -83,6 +83,7 @@ func (c *connection) serveAPIVersions(current *call, request *kmsg.ApiVersionsRe
 		response.ApiKeys = append(response.ApiKeys, api.describeVersions())
 	}
 	announceTransactionFeature(response)
+	announceGroupFeature(response, c.server.config.Cluster.GetView())
 	announceClusterVersion(response, c.server.config.Cluster.GetView())
 	return c.output.WriteResponse(current.header, response)
 }

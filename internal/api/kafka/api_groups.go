@@ -21,5 +21,7 @@ func listGroupAPIs() []*api {
 		newAPI(kmsg.ListGroups, 0, 5, access.DescribeGroup, serveGroupAPI((*groupCall).listGroups)),
 		newAPI(kmsg.DeleteGroups, 0, 2, access.DeleteGroup, serveGroupAPI((*groupCall).deleteGroups)),
 		newAPI(kmsg.OffsetDelete, 0, 0, access.DeleteGroup, serveGroupAPI((*groupCall).deleteOffsets)),
+		newAPI(kmsg.ConsumerGroupHeartbeat, 0, 1, access.ReadGroup, prepareConsumerHeartbeat),
+		newAPI(kmsg.ConsumerGroupDescribe, 0, 1, access.DescribeGroup, serveGroupAPI((*groupCall).describeConsumerGroups)),
 	}
 }

@@ -114,9 +114,9 @@ func TestOnlyListedAPIsAreOpenToLowerRoles(t *testing.T) {
 		account.RoleRestricted: {kmsg.DescribeCluster},
 		account.RoleMonitor: {
 			kmsg.ListOffsets, kmsg.Metadata, kmsg.OffsetForLeaderEpoch, kmsg.DescribeConfigs, kmsg.DescribeLogDirs,
-			kmsg.DescribeQuorum, kmsg.ListPartitionReassignments, kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups, kmsg.DescribeTransactions, kmsg.ListTransactions,
+			kmsg.DescribeQuorum, kmsg.ListPartitionReassignments, kmsg.FindCoordinator, kmsg.OffsetFetch, kmsg.ListGroups, kmsg.DescribeGroups, kmsg.ConsumerGroupDescribe, kmsg.DescribeTransactions, kmsg.ListTransactions,
 		},
-		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit, kmsg.DescribeProducers},
+		account.RoleRead:  {kmsg.Fetch, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.OffsetCommit, kmsg.ConsumerGroupHeartbeat, kmsg.DescribeProducers},
 		account.RoleWrite: {kmsg.Produce, kmsg.InitProducerID, kmsg.AddPartitionsToTxn, kmsg.AddOffsetsToTxn, kmsg.TxnOffsetCommit, kmsg.EndTxn},
 	}
 	for _, api := range listAPIs() {
