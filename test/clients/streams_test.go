@@ -11,8 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -105,6 +109,40 @@ func (s *streamsTeam) waitForOutput() {
 	}
 }
 
+// startFlood appends as fast as the team's quota allows. The result ends that, and checks the rate.
+func (s *streamsTeam) startFlood(ctx context.Context) (stop func()) {
+	const bytesPerSecond, valueBytes = 2 << 20, 100_000
+	entity := admin.QuotaEntity{User: s.name, ClientID: "flood"}
+	require.NoError(s.t, s.testbed.admin.ChangeQuotas(ctx, admin.Quota{QuotaEntity: entity, ProducerByteRate: new(int64(bytesPerSecond))}))
+	_, err := kadm.NewClient(s.client).CreateTopic(ctx, 1, -1, nil, s.name+"-bulk")
+	require.NoError(s.t, err)
+	client, err := kgo.NewClient(append(s.client.Opts(),
+		kgo.ClientID(entity.ClientID), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.MaxBufferedRecords(50))...)
+	require.NoError(s.t, err)
+	floodContext, cancel := context.WithCancel(ctx)
+	var flooding sync.WaitGroup
+	var appendedBytes atomic.Int64
+	startTime := time.Now()
+	flooding.Go(func() {
+		defer client.Close()
+		for floodContext.Err() == nil {
+			client.Produce(floodContext, &kgo.Record{Topic: s.name + "-bulk", Value: make([]byte, valueBytes)}, func(_ *kgo.Record, err error) {
+				if floodContext.Err() == nil && assert.NoError(s.t, err) {
+					appendedBytes.Add(valueBytes)
+				}
+			})
+		}
+	})
+	return func() {
+		cancel()
+		flooding.Wait()
+		rate := float64(appendedBytes.Load()) / time.Since(startTime).Seconds()
+		s.t.Logf("the flood had %.0f bytes/s at a quota of %d", rate, bytesPerSecond)
+		require.Positive(s.t, rate)
+		require.Less(s.t, rate, 2.0*bytesPerSecond, "each new leader grants only one burst")
+	}
+}
+
 func (s *streamsTeam) requireIsolation(ctx context.Context, other string) {
 	client := kadm.NewClient(s.client)
 	topics, err := client.ListTopics(ctx)
@@ -121,6 +159,11 @@ func (s *streamsTeam) requireIsolation(ctx context.Context, other string) {
 	require.ErrorIs(s.t, err, kerr.TopicAuthorizationFailed)
 	_, err = client.FetchOffsets(ctx, other+"-application")
 	require.ErrorIs(s.t, err, kerr.GroupAuthorizationFailed)
+	altered, err := client.AlterClientQuotas(ctx, []kadm.AlterClientQuotaEntry{{
+		Entity: kadm.ClientQuotaEntity{{Type: "user", Name: &other}}, Ops: []kadm.AlterClientQuotaOp{{Key: "producer_byte_rate", Value: 1}},
+	}})
+	require.NoError(s.t, err)
+	require.ErrorIs(s.t, altered[0].Err, kerr.ClusterAuthorizationFailed)
 }
 
 func TestClientsOfTwoTeamsRunStreamsWithoutAdmin(t *testing.T) {
@@ -131,6 +174,7 @@ func TestClientsOfTwoTeamsRunStreamsWithoutAdmin(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*stepTimeout)
 	defer cancel()
 	teams := []*streamsTeam{newStreamsTeam(ctx, t, testbed, "billing"), newStreamsTeam(ctx, t, testbed, "shipping")}
+	defer teams[0].startFlood(ctx)()
 	rebuilder, nodes := &run{testbed: testbed}, testbed.cluster.Nodes
 	for _, disturb := range []func(){
 		func() {},
