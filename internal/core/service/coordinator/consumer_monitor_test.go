@@ -90,3 +90,37 @@ func TestMemberLearnsThatItsTargetExceedsTheLimit(t *testing.T) {
 	f.Simulator.RunFor(10 * time.Second)
 	f.waitForPartitions(sender, 64)
 }
+
+func newConsumerLeave(sender coordinator.Sender) coordinator.Request {
+	sender.Generation = consumergroup.LeaveEpoch
+	return coordinator.NewConsumerHeartbeat("", sender, consumergroup.Heartbeat{})
+}
+
+func TestAbandonedLeaveDoesNotRemoveTheMemberThatHasJoinedAgain(t *testing.T) {
+	const delay = 400 * time.Millisecond
+	for _, clientTimeout := range []time.Duration{delay / 2, delay * 3 / 2} { // during each message to the leader
+		f := newFixture(t, 1, 3)
+		leave, isAbandoned := newConsumerLeave(*f.joinConsumer("a")), false
+		leave.IsAbandoned = func() bool { return isAbandoned }
+		f.startRequest(f.delayFollower(delay), leave)
+		f.Simulator.RunFor(clientTimeout)
+		isAbandoned = true
+		f.executeOnLeader(newConsumerJoin("a"))
+		f.Simulator.RunFor(10 * time.Second)
+		require.Equal(t, 1, f.describeGroup().MemberCount, clientTimeout)
+	}
+}
+
+func TestJoinThatSeemsToChangeNothingFollowsAnUncommittedLeave(t *testing.T) {
+	f := newFixture(t, 1, 3)
+	sender := f.joinConsumer("a")
+	f.WaitUntilBalanced()
+	for _, node := range f.Nodes {
+		node.DelayQueues(100*time.Millisecond, "wal-writer")
+	}
+	f.startRequest(f.WaitForLeader(f.shardID), newConsumerLeave(*sender))
+	f.Simulator.RunFor(10 * time.Millisecond)
+	f.executeOnLeader(newConsumerJoin("a"))
+	f.Simulator.RunFor(time.Second)
+	require.Equal(t, 1, f.describeGroup().MemberCount)
+}
