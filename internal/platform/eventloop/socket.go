@@ -15,17 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tcpConn has the methods of *net.TCPConn except those that would bypass Read and Write.
-type tcpConn interface {
-	net.Conn
-	SetLinger(seconds int) error
-	CloseWrite() error
-}
-
 // Socket is a TCP connection for one reader and one writer. They are goroutines, or after
 // Bind coroutines. Close and the deadlines are safe for concurrent use.
 type Socket struct {
-	tcpConn
+	// Conn hides the methods of *net.TCPConn that would bypass Read and Write. It is closed once raw owns the descriptor.
+	net.Conn
 	raw rawSocket
 
 	// The arguments and results of tryRead and tryWrite, which are allocated once.
@@ -44,12 +38,13 @@ type Socket struct {
 	mutex        sync.Mutex
 	stopWatching func()
 	// watchingLoop follows the loop of the reader, which alone uses it after Bind.
-	watchingLoop *Loop
+	watchingLoop       *Loop
+	keepsRuntimePoller bool
 }
 
 // NewSocket takes ownership of tcp.
 func NewSocket(tcp *net.TCPConn) *Socket {
-	s := &Socket{tcpConn: tcp, stopWatching: func() {}}
+	s := &Socket{Conn: tcp, stopWatching: func() {}}
 	s.tryRead, s.tryWrite = s.readDestination, s.writeUnwritten
 	s.raw.RawConn, _ = tcp.SyscallConn() // fails only for a nil socket
 	s.raw.input.initialize(s.raw.RawConn.Read)
@@ -66,6 +61,10 @@ func FindSocket(conn net.Conn) *Socket {
 	return socket
 }
 
+// KeepRuntimePoller precedes Bind. It lets offloaded reads and writes wait without the loop, which suits
+// the few sockets that carry long transfers.
+func (s *Socket) KeepRuntimePoller() { s.keepsRuntimePoller = true }
+
 // Bind makes a read of conn suspend reader instead of blocking, and a write suspend writer.
 // It is called once, while conn is not in use.
 func Bind(conn net.Conn, reader, writer *Coroutine) error {
@@ -77,6 +76,11 @@ func Bind(conn net.Conn, reader, writer *Coroutine) error {
 	defer s.mutex.Unlock()
 	s.raw.input.coroutine, s.raw.output.coroutine = reader, writer
 	s.raw.input.beforeSuspend = s.followReader
+	if owned := &s.raw.owned; !s.keepsRuntimePoller {
+		if owned.adopt(s.Conn, s.raw.RawConn); owned.isAdopted() {
+			s.raw.input.owned, s.raw.output.owned = owned, owned
+		}
+	}
 	return s.watchDescriptor(reader.executor.getLoop())
 }
 
@@ -227,7 +231,31 @@ func (s *Socket) Close() error {
 	s.stopWatching()
 	defer s.raw.input.wakeCoroutine()
 	defer s.raw.output.wakeCoroutine()
-	return s.tcpConn.Close()
+	if s.raw.owned.isAdopted() {
+		return s.raw.owned.close()
+	}
+	return s.Conn.Close()
+}
+
+// SetLinger is net.TCPConn.SetLinger.
+func (s *Socket) SetLinger(seconds int) error {
+	linger := unix.Linger{}
+	if seconds >= 0 {
+		linger = unix.Linger{Onoff: 1, Linger: int32(seconds)}
+	}
+	return s.callWithDescriptor("setsockopt", func(descriptor int) error {
+		return unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger)
+	})
+}
+
+// CloseWrite is net.TCPConn.CloseWrite.
+func (s *Socket) CloseWrite() error {
+	return s.callWithDescriptor("shutdown", func(descriptor int) error { return unix.Shutdown(descriptor, unix.SHUT_WR) })
+}
+
+func (s *Socket) callWithDescriptor(operation string, call func(descriptor int) error) (err error) {
+	closedErr := s.raw.Control(func(descriptor uintptr) { err = s.convertError(operation, call(int(descriptor))) })
+	return cmp.Or(closedErr, err)
 }
 
 // SetDeadline implements net.Conn.
@@ -237,16 +265,20 @@ func (s *Socket) SetDeadline(deadline time.Time) error {
 
 // SetReadDeadline implements net.Conn.
 func (s *Socket) SetReadDeadline(deadline time.Time) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer s.raw.input.setDeadline(deadline)
-	return s.tcpConn.SetReadDeadline(deadline)
+	return s.setDeadline(&s.raw.input, s.Conn.SetReadDeadline, deadline)
 }
 
 // SetWriteDeadline implements net.Conn.
 func (s *Socket) SetWriteDeadline(deadline time.Time) error {
+	return s.setDeadline(&s.raw.output, s.Conn.SetWriteDeadline, deadline)
+}
+
+func (s *Socket) setDeadline(d *direction, setInRuntime func(time.Time) error, deadline time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer s.raw.output.setDeadline(deadline)
-	return s.tcpConn.SetWriteDeadline(deadline)
+	defer d.setDeadline(deadline)
+	if s.raw.owned.isAdopted() {
+		return s.raw.owned.control(func(uintptr) {})
+	}
+	return setInRuntime(deadline)
 }

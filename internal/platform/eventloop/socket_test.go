@@ -155,3 +155,30 @@ func TestBusyLoopDoesNotStarveAGoroutineOnOneCore(t *testing.T) {
 	})
 	require.True(t, <-result)
 }
+
+func TestOffloadedOperationEndsWithItsCauseWithEitherPoller(t *testing.T) {
+	causes := map[error]func(local, remote *Socket){
+		net.ErrClosed:          func(local, _ *Socket) { local.Close() },
+		os.ErrDeadlineExceeded: func(local, _ *Socket) { _ = local.SetDeadline(time.Now().Add(time.Millisecond)) },
+		io.EOF:                 func(_, remote *Socket) { _ = remote.CloseWrite() },
+	}
+	for _, keepsRuntimePoller := range []bool{false, true} {
+		for expected, endOperation := range causes {
+			loop := startLoop(t)
+			local, remote := connectSockets(t)
+			if keepsRuntimePoller {
+				local.KeepRuntimePoller()
+			}
+			require.ErrorIs(t, receiveValue(t, runBound(loop, local, func(c *Coroutine) (err error) {
+				loop.Post(func() { endOperation(local, remote) })
+				c.Offload(func() { _, err = local.Read(make([]byte, 1)) })
+				return err
+			})), expected)
+			require.Equal(t, !keepsRuntimePoller, local.raw.owned.isAdopted())
+			_ = local.Close()
+			require.ErrorIs(t, local.Close(), net.ErrClosed)
+			require.ErrorIs(t, local.SetLinger(0), net.ErrClosed)
+			require.ErrorIs(t, local.SetDeadline(time.Time{}), net.ErrClosed)
+		}
+	}
+}

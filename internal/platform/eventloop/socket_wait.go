@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"net"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -10,11 +11,25 @@ import (
 // maxReadsPerTask keeps a socket that always has input from occupying the loop.
 const maxReadsPerTask = 4
 
+// noDeadline is shared, so that it stays in the CPU's cache.
+var noDeadline = new(time.Time)
+
 // rawSocket is the syscall.RawConn of a Socket.
 type rawSocket struct {
 	syscall.RawConn
+	// owned replaces RawConn once it is adopted.
+	owned         ownedDescriptor
 	input, output direction
 	isInputClosed atomic.Bool
+}
+
+func (r *rawSocket) Control(use func(uintptr)) error {
+	if !r.owned.isAdopted() {
+		if err := r.RawConn.Control(use); err == nil || !r.owned.isAdopted() {
+			return err
+		}
+	}
+	return r.owned.control(use)
 }
 
 func (r *rawSocket) Read(attempt func(uintptr) bool) error {
@@ -28,7 +43,7 @@ func (r *rawSocket) Write(attempt func(uintptr) bool) error { return r.output.re
 
 // recordShortRead saves the system call that would find no further input.
 func (r *rawSocket) recordShortRead() {
-	if r.input.isOnLoop() {
+	if r.input.usesEvents() {
 		r.input.needsEvent = !r.isInputClosed.Load()
 	}
 }
@@ -46,11 +61,13 @@ func (r *rawSocket) handleEvents(events Events) {
 	}
 }
 
-// direction waits until a socket is readable, or until it is writable. A coroutine on the loop
-// is suspended. Any other caller blocks in the runtime's poller, which watches the socket too.
+// direction waits until a socket is readable, or until it is writable. A coroutine is suspended until an event of its loop.
+// While the runtime's poller watches the socket too, an offloaded coroutine or a goroutine blocks there.
 type direction struct {
 	coroutine     *Coroutine // nil before Bind
 	beforeSuspend func()     // may be nil
+	// owned is nil while the runtime's poller watches the socket.
+	owned *ownedDescriptor
 	// hasEvent covers the time since the start of the last attempt.
 	hasEvent, isSuspended atomic.Bool
 	// needsEvent means that an attempt would fail unless hasEvent is set. Only the coroutine uses it.
@@ -67,25 +84,43 @@ type direction struct {
 }
 
 func (d *direction) initialize(repeatBlocking func(func(uintptr) bool) error) {
-	d.deadline.Store(new(time.Time))
+	d.deadline.Store(noDeadline)
 	d.repeatBlocking = repeatBlocking
 	d.callback = func(descriptor uintptr) bool {
-		isOnLoop := d.isOnLoop()
-		if isOnLoop && d.hasEvent.Swap(false) {
+		usesEvents := d.usesEvents()
+		if usesEvents && d.hasEvent.Swap(false) {
 			d.needsEvent = false
 		}
-		d.isDone = (!isOnLoop || !d.needsEvent) && d.attempt(descriptor)
-		return d.isDone || isOnLoop
+		d.isDone = (!usesEvents || !d.needsEvent) && d.attempt(descriptor)
+		return d.isDone || usesEvents
 	}
 }
 
-func (d *direction) isOnLoop() bool { return d.coroutine != nil && !d.coroutine.isOffloaded }
+func (d *direction) usesEvents() bool {
+	return d.owned != nil || d.coroutine != nil && !d.coroutine.isOffloaded
+}
+
+// runCallback fails without a call if the socket is closed or the deadline has passed.
+func (d *direction) runCallback() error {
+	if d.owned == nil {
+		return d.repeatBlocking(d.callback)
+	}
+	if !d.owned.acquire() {
+		return net.ErrClosed
+	}
+	defer d.owned.release()
+	if deadline := d.deadline.Load(); deadline != noDeadline && time.Until(*deadline) <= 0 {
+		return os.ErrDeadlineExceeded
+	}
+	d.callback(uintptr(d.owned.descriptor))
+	return nil
+}
 
 // repeatAttempt calls attempt until it returns true, the deadline passes or the socket closes.
 func (d *direction) repeatAttempt(attempt func(descriptor uintptr) (isDone bool)) error {
 	d.attempt = attempt
 	for {
-		if err := d.repeatBlocking(d.callback); err != nil || d.isDone {
+		if err := d.runCallback(); err != nil || d.isDone {
 			return err
 		}
 		deadline := *d.deadline.Load()
@@ -110,7 +145,11 @@ func (d *direction) recordEvent() {
 }
 
 func (d *direction) setDeadline(deadline time.Time) {
-	d.deadline.Store(&deadline)
+	if deadline.IsZero() {
+		d.deadline.Store(noDeadline)
+	} else {
+		d.deadline.Store(&deadline)
+	}
 	d.wakeCoroutine()
 }
 

@@ -50,6 +50,7 @@ func (c *tcpConn) serveSocket(socket net.Conn) {
 	var coroutines sync.WaitGroup
 	coroutines.Add(2)
 	defer coroutines.Wait()
+	eventloop.FindSocket(socket).KeepRuntimePoller()
 	isUnchecked := hasUncheckedFrames(socket)
 	// Only the reader reports a failure of the socket, so HandleClose follows the last frame.
 	// After a write error, closing the socket makes the reader fail too.
