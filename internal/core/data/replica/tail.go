@@ -23,6 +23,8 @@ const (
 	minOutageGroupCount = 256
 	maxOutageTailAge    = 2 * time.Minute
 	outageCheckInterval = time.Second
+	// outageLingerTime lets the peer catch up despite lost links and changes of leader, which a mass of appends makes likely.
+	outageLingerTime = 10 * time.Second
 	// Entries up to this age may fill Config.BufferScale times those bytes, so only a busy node uses that memory.
 	maxRecentAge = 200 * time.Millisecond
 	// A full tail frees this fraction at once, so that each log is compacted less often.
@@ -54,9 +56,8 @@ type tail struct {
 	// logBytes is the sum of log.sizeBytes over the open replicas.
 	logBytes int64
 
-	// isInOutage is the last result of Host.hasLargeOutage, which holds until outageCheckAt.
-	isInOutage    bool
-	outageCheckAt time.Time
+	// outageCheckAt is the next call of Host.hasLargeOutage, and outageEndsAt follows the last one that held.
+	outageCheckAt, outageEndsAt time.Time
 }
 
 // tailSpan is the entries of one write.
@@ -152,9 +153,11 @@ func (t *tail) isExpired(span tailSpan, now time.Time) bool {
 		return false
 	}
 	if !now.Before(t.outageCheckAt) {
-		t.isInOutage, t.outageCheckAt = span.replica.host.hasLargeOutage(), now.Add(outageCheckInterval)
+		if t.outageCheckAt = now.Add(outageCheckInterval); span.replica.host.hasLargeOutage() {
+			t.outageEndsAt = now.Add(outageLingerTime)
+		}
 	}
-	return !t.isInOutage || now.Sub(span.expiresAt) >= maxOutageTailAge-t.maxAge
+	return !now.Before(t.outageEndsAt) || now.Sub(span.expiresAt) >= maxOutageTailAge-t.maxAge
 }
 
 func (h *Host) hasLargeOutage() bool {

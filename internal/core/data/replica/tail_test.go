@@ -29,7 +29,9 @@ func TestNodeWithManyGroupsReturnsFromAShortOutageWithoutTransfers(t *testing.T)
 	}
 
 	require.Zero(t, appendDuringOutage(time.Minute))
-	cluster.Simulator.RunFor(15 * time.Second)
+	cluster.Simulator.RunFor(3 * time.Second)
+	require.Greater(t, cluster.Nodes[0].Host.GetStats().LogBytes, int64(100*groupCount), "the node may lose its links again while it catches up")
+	cluster.Simulator.RunFor(12 * time.Second)
 	require.Less(t, cluster.Nodes[0].Host.GetStats().LogBytes, int64(groupCount), "the entries stay after the outage")
 	require.GreaterOrEqual(t, appendDuringOutage(3*time.Minute), uint64(groupCount))
 }
