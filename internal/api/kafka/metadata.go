@@ -40,9 +40,10 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 	query := metadataQuery{
 		apiVersion: request.Version, keys: keys, view: view, isViewCurrent: isCurrent, softVersion: cluster.GetSoftVersion(),
 		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.GetProfile().RetriesAfterDisconnect,
-		// An admin client would send ListGroups to the former brokers too.
-		listsFormerBrokers: c.handover.GetProfile().LosesLeadersWithBroker && !c.handover.GetExitTime().IsZero() && !selectsAllTopics(request) && len(keys) > 0,
+		listsReplicaBrokers: c.handover.GetProfile().LosesLeadersWithBroker && !selectsAllTopics(request) && len(keys) > 0,
 	}
+	// An admin client would send ListGroups to the former brokers too.
+	query.listsFormerBrokers = query.listsReplicaBrokers && !c.handover.GetExitTime().IsZero()
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
 	}
@@ -173,7 +174,13 @@ func buildMetadataResponse(cluster Cluster, query metadataQuery) *kmsg.MetadataR
 	for _, key := range query.keys {
 		response.Topics = append(response.Topics, builder.describeTopic(key))
 	}
-	response.Brokers, response.ControllerID = builder.listBrokers()
+	if response.Brokers, response.ControllerID = builder.listBrokers(); query.listsReplicaBrokers {
+		for node := range query.view.Nodes() {
+			if broker := builder.brokers[node.ID]; broker.isReplica && broker.hasEndpoint && !broker.isListed {
+				response.Brokers = append(response.Brokers, broker.endpoint)
+			}
+		}
+	}
 	return response
 }
 
@@ -231,7 +238,9 @@ type brokerState struct {
 	hasEndpoint bool
 	isLive      bool
 	isDeparting bool
-	isLeader    bool // of a partition in the response
+	// isLeader and isReplica concern the partitions in the response.
+	isLeader, isReplica bool
+	isListed            bool
 }
 
 func newMetadataBuilder(cluster Cluster, view *metadata.View, isViewCurrent bool) *metadataBuilder {
@@ -329,7 +338,7 @@ func (b *metadataBuilder) describePartition(group metadata.Group) kmsg.MetadataR
 		if broker == nil {
 			continue // the group is in addedPartitions
 		}
-		described.Replicas = append(described.Replicas, broker.id)
+		described.Replicas, broker.isReplica = append(described.Replicas, broker.id), true
 		switch {
 		case broker == leader || (broker.isLive && member != group.Move.Add):
 			described.ISR = append(described.ISR, broker.id)
@@ -364,7 +373,7 @@ func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker
 		if !b.isAdvertised(node) && (broker != self || !b.omitsLister()) {
 			continue
 		}
-		endpoints = append(endpoints, broker.endpoint)
+		endpoints, broker.isListed = append(endpoints, broker.endpoint), true
 		if broker.isLive && (controller == nil || controller.isDeparting || (node.ID == controllerNodeID && !broker.isDeparting)) {
 			controller = broker
 		}
@@ -373,6 +382,7 @@ func (b *metadataBuilder) listBrokers() (endpoints []kmsg.MetadataResponseBroker
 	case controller != nil:
 		return endpoints, controller.id
 	case self != nil && self.hasEndpoint:
+		self.isListed = true
 		return append(endpoints, self.endpoint), self.id
 	default:
 		return endpoints, noValue

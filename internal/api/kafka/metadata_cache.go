@@ -21,6 +21,8 @@ type metadataQuery struct {
 	acceptsMissingLeader bool
 	// listsFormerBrokers lets the client move its partitions before a later response removes their broker.
 	listsFormerBrokers bool
+	// listsReplicaBrokers does so for the members that have a replica of the topics, and needs no history.
+	listsReplicaBrokers bool
 	// addedPartitions is empty unless this node is retired. A query that has any equals no other.
 	addedPartitions forward.AddedPartitions
 }
@@ -28,7 +30,7 @@ type metadataQuery struct {
 func (q metadataQuery) equals(other metadataQuery) bool {
 	return q.apiVersion == other.apiVersion && q.view == other.view && q.isViewCurrent == other.isViewCurrent &&
 		q.softVersion == other.softVersion && q.hasControllerContact == other.hasControllerContact &&
-		q.listsFormerBrokers == other.listsFormerBrokers &&
+		q.listsFormerBrokers == other.listsFormerBrokers && q.listsReplicaBrokers == other.listsReplicaBrokers &&
 		q.acceptsMissingLeader == other.acceptsMissingLeader && slices.Equal(q.keys, other.keys) && len(q.addedPartitions)+len(other.addedPartitions) == 0
 }
 

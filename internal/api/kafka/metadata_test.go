@@ -278,3 +278,15 @@ func TestKafkaGoGetsTheNewLeadersOneResponseBeforeItLosesTheirBroker(t *testing.
 		require.Len(t, clients[kafkaGoMetadataVersion].getMetadata(kafkaGoMetadataVersion).Brokers, expectedCount)
 	}
 }
+
+func TestLibrdkafkaKeepsTheBrokersOfItsTopicsFromItsFirstRequest(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	h.cluster.updateState(func(s *clusterState) {
+		s.setNodeState(3, metadata.NodeDraining)
+		s.setNodeState(testNodeCount, metadata.NodeDraining)
+	})
+	require.Len(t, h.connectAs("librdkafka").getMetadata(12, "events").Brokers, testNodeCount-1, "only node 3 has a replica")
+	require.Len(t, h.connectAs("librdkafka").getMetadata(12).Brokers, testNodeCount-2)
+	require.Len(t, h.connectAs("apache-kafka-java").getMetadata(12, "events").Brokers, testNodeCount-2)
+}
