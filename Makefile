@@ -6,7 +6,7 @@ S3_PACKAGE ?= seaweedfs=4.18
 S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-connect test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-connect test-schema-registry test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -51,11 +51,12 @@ test-real-time:
 install-clients:
 	test/clients/install "$(CLIENTS_DIRECTORY)"
 	test/clients/drivers/java/install "$(CLIENTS_DIRECTORY)"
+	bench/cluster/kafka/install.sh bin/kafka
 
 # Runs the tests that need those clients.
 test-clients: build install-clients
 	PATH="$(CLIENTS_DIRECTORY)/bin:$$PATH" NODE_PATH="$(CLIENTS_DIRECTORY)/node_modules" \
-		go test -count 1 -timeout 30m -tags clients -run '^TestClient(s|Kcat|.*Example)' ./test/clients ./test/e2e ./examples
+		go test -count 1 -timeout 30m -tags clients -run '^TestClient(s|Kcat|.*Example)|^TestConnectCopies' ./test/clients ./test/e2e ./examples
 
 # Upgrades a running cluster of the previous release. Needs the Git history.
 test-upgrade: bin/releases/$(PREVIOUS_RELEASE)/churnlog
@@ -92,10 +93,14 @@ test-peers-kafka:
 	bench/cluster/kafka/install.sh bin/kafka
 	JDK_JAVA_OPTIONS=-XX:TieredStopAtLevel=1 CGO_ENABLED=0 go test ./bench/peers -count 1 -run EverySystem -systems kafka-durable
 
-# Runs Kafka Connect, and the migration runbook against Apache Kafka. Needs Maven and Java 17. CI omits it, like test-peers-kafka.
+# Runs Kafka Connect, and the migration runbook against Apache Kafka. Needs Maven and Java 17. CI omits the runbook, like test-peers-kafka.
 test-connect: build
 	bench/cluster/kafka/install.sh bin/kafka
 	go test -count 1 -timeout 30m -tags clients -run '^TestConnect' ./test/clients
+
+# Needs Karapace on the PATH, so CI omits it.
+test-schema-registry: build
+	go test -count 1 -timeout 30m -tags clients -run '^TestSchemaRegistry' ./test/clients
 
 # Needs chromium, prometheus and promtool.
 test-monitoring:

@@ -10,9 +10,9 @@ and `verify` need identical files, and a replica that cleans alone can miss a to
 | Question | Choice | Rejected, and why |
 | --- | --- | --- |
 | Who filters | The leader. The batches that remain are Raft entries | Each replica: the bytes would depend on the release of a codec. A file copy: it is cheaper (below), but the replacement would need a second commit protocol and a second repair path |
-| Key map | 96 bits of a salted SHA-256, open addressing, 64 MiB | A map of keys: no bound on memory |
+| Key map | 96 bits of a keyed hash, open addressing, 64 MiB | A map of keys: no bound on memory |
 | More keys than fit | Spill the hashes into 256 buckets, and turn each into marks in a bitmap | One rewrite per map, as in Kafka: each would send the whole compacted part through the Raft log again. Refilling the map and reading again, the first design: quadratic. Sorted runs: they need a sort and a merge, and the order is of no use |
-| A change of leader | The pass reports its progress through the log, and halves its range after two attempts without any | A range that follows the age of the leadership: each change would cost a small pass over the whole compacted part. Sending the map: it is 64 MiB, and a crash loses it |
+| A change of leader | The pass reports its progress through the log, the next leader continues the staged file, and a node keeps its map. The range halves after five attempts without progress | A range that follows the age of the leadership: each change would cost a small pass over the whole compacted part. Sending the map: it is 64 MiB, and a crash loses it. Continuing on a follower that forwards its chunks: only the leader knows when to pause, and a chunk could cross a recovery |
 | Tombstone age | From the pass that first covered it, in the replicated state | A field in the batch header, as in Kafka: it needs a rewrite only to store a time |
 | Policy changes | The controller confirms the policy before each replacement | The leader's view: an isolated leader would compact records appended after a change to `delete` |
 | Removed ranges | One empty batch on disk, which reads omit. The last record stays | Sending it, as Kafka does. See "Clients" |
@@ -53,6 +53,19 @@ map that holds all keys, and about 440 with one that holds 24. Most of those go 
 | One per 0.9 s | 138 | Unfinished after 240 s. Five passes had covered a part of the log |
 
 `churnlog verify` found identical replicas after both.
+
+Each new leader then abandoned the staged file and mapped the keys again. Three changes removed that; they were not measured separately:
+
+- A report precedes each long rewrite, with a digest of the policy and the time of the plan. A leader that agrees with both appends to the staged file.
+- A node keeps an interrupted pass for 30 s. Its map stays valid while the unfiltered segments are unchanged.
+- With only those two, a test with three rotating leaders never finished: a run of removed records produced no chunk, and a search for a removable record
+  restarted at its segment. A resumed pass now commits such a gap every 4 MiB, and remembers how far it has searched.
+
+The same log under `partition transfer-leader` every 0.9 s, at a load average of about 85, took one pass of 75 s and 73 interruptions. It wrote 475 MB, so nothing twice,
+and the three nodes read 5.1 GB. A leader starts at its next one-second check, which wastes about half of such a leadership. Allowing five attempts instead of two before
+halving costs three more leaderships per pass where no leader ever returns.
+
+SHA-256 of the keys was a fifth of a pass's CPU time. CBC-MAC with AES takes 25, 46 and 69 ns for keys of 8, 24 and 36 bytes, where SHA-256 takes 92 to 105 ns. From 48 bytes SHA-256 stays.
 
 `bench/compaction`, the same keys in a log of 426 MB, one replica, MB/s. The last two rows alternated. The ranges overlap.
 

@@ -38,6 +38,26 @@ The admin route refuses Kafka's -1 (the end offset), because its client retries,
 With trims and added partitions in the simulator's operator, seeds 1 to 3,000 passed, with 8,508 trims and 3,315 additions.
 A trim that was made to delete one record too many failed seed 9.
 
+## Manual assignments
+
+| Option | Consequence |
+| --- | --- |
+| Refuse them, the first design | Provisioning scripts fail, and Kafka's only way to change a replica count is missing |
+| Move once, and forget | Balancing undoes the move within seconds, and the tool's `--verify` fails |
+| Keep them for good, as Kafka does | A drain or repair would wait for an operator |
+| Keep them until safety needs a replica elsewhere (chosen) | One more field in the group's row, and one pass of the planner |
+
+The field is part of `AlterTopic`, so one commit changes the replica count, adds partitions and assigns them, under the tickets of that topic. The moves use the existing reasons
+and limits. The simulator assigns random partitions in 15% of its seeds, and requires each remaining assignment to hold at the end. 250 seeds passed, with 887 assignments.
+
+## SCRAM credentials
+
+The request has a salted password, so the server must store the client's salt and reveal it at a login. That shows that the user exists, as Kafka does. Users of `user create` keep
+the derived salt. A node with an outdated salt resets the connection instead of refusing the password, because clients take a refusal as final.
+
+A change gives the user a new version, so it has the bounds of a deletion on every node, also a removed or restarted one. Kafka keeps the old connections, which would need
+a second revocation path and leave a leaked password in use. Kafka requires only Alter on the cluster, but here that must not yield an admin's password.
+
 ## What the clients' suites found
 
 The counts are in docs/kafka-compatibility.md. Two failures were faults of churnlog:
@@ -49,6 +69,10 @@ The counts are in docs/kafka-compatibility.md. Two failures were faults of churn
 kafka-go's rebalance test looked like a third. It spreads 24 records over three partitions and expects 12 for each of two
 readers. It passes with the two partitions that its own constant names.
 
-The largest gap is automatic topic creation: 49 librdkafka files and 42 kafka-go subtests pass only with it. Running only the
-regular build would have hidden both faults above, so the suites also ran against a patched one. The patch is not in the
-product, where a mistyped name would create a topic that keeps its records forever.
+Automatic topic creation was then the largest gap: 49 librdkafka files and 42 kafka-go subtests needed it. The whole suites, once it existed, found three more faults:
+
+- librdkafka 0045 deletes over 128 topics, which paused all automatic creation for a minute and failed seven other files. The excess names now go to a Bloom filter of 2 KiB.
+- librdkafka 0011 expects the indexes of the records without a key in the refusal of a compacted topic.
+- `kafka-reassign-partitions.sh --verify` deletes the throttles of each broker, and failed on the refusal.
+
+An earlier run counted file 0098 as passed, although it skips itself without RapidJSON.

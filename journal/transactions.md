@@ -51,6 +51,7 @@ With all enabled, 1,723 seeds pass, with over 17,000 commits and 9,000 aborts. T
 | Stall | Cause | Correction |
 | --- | --- | --- |
 | The Java client for 72 s, and Streams for 5 minutes, on a node that is isolated from its peers | A failed registration got NOT_ENOUGH_REPLICAS, which refreshes no metadata | NOT_LEADER_OR_FOLLOWER. A node without controller contact also disconnects, or five pipelined requests wait 4.5 s each |
+| Java for 10 to 21 s, librdkafka and sarama for 7 to 12 s, on an isolated node. Workers lost their sessions and transactions | Each group or transaction request searched a leader for 4.5 s, and a client needs three or four before it has left the node | A node without the controller and without a majority of the shard refuses after 0.5 s. All three then wait 5 to 7 s, of which 2.5 to 3.5 s pass until the node misses the controller, and no worker restarts |
 | librdkafka 2.14, without a limit, after a node leaves | It keeps the decommissioned broker as the group's coordinator, and looks for another only when a connection changes its state (`rdkafka_coord.c`) | A departing node redirects TxnOffsetCommit. An idle producer sends none, so the node closes a connection that is silent for 3 s after AddOffsetsToTxn |
 
 ## Latency beside Kafka
@@ -83,7 +84,11 @@ All are from one busy machine.
 - Flink 2.0.0 with connector 4.0.1 wrote 24,000 records with each of its two naming strategies, during two rebuilds, a crash and a pause of a node, and
   a crash and a pause of the job. `read_committed` returned each once, and omitted 199 and 148 aborted copies. So it did with 12,000 records
   while three nodes were isolated in turn, for 12 s each.
-- Twelve rebuilds under the pipelines of five clients and Streams restarted no worker. An isolated node still delays the Java client by 12 to 16 s.
+- Twelve rebuilds under the pipelines of five clients and Streams restarted no worker.
+- A pause of a node for 3 s delays sarama by 4.0 to 4.7 s, and the other clients by 3.5 to 4.2 s. The 11 s of the pipeline test are from its step that also kills a worker, whose session and transaction must time out.
 - 600,000 transactional IDs on three nodes: 257,120 remain, and the resident memory of two nodes stays at 255 MB from the 300,000th on. The third
   also lists all IDs, and has 388 MB. A producer that committed meanwhile saw no error.
 - Other appends, before and after, as medians of 25 runs: `BenchmarkApply` takes 277 and 268 ns, and `BenchmarkProduce` of 1 KiB 34.9 and 33.2 µs.
+- The same in user-space instructions under callgrind, with and without the branches of transactions, as the difference of two iteration counts, twice each. `BenchmarkApply`
+  with 400 partitions: 3,112 and 3,106 against 3,011 and 3,022. `BenchmarkProduce` of 1 KiB at depth 32, with its client: 19,130 and 19,173 against 19,184 and 19,174.
+  That is 3% of the first step and 0.4% of both, which omit Raft, the WAL and the kernel.

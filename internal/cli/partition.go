@@ -37,7 +37,7 @@ the leadership off its node.`,
 	flags.String("to", "", "instead of the argument NODE")
 	addFlagAliases(flags, "to", "node")
 	nodeID := flags.Uint64("node-id", 0, "accept only the incarnation with this `ID` as the leader; NODE is then optional")
-	isUnpinned := flags.Bool("unpin", false, "let rebalancing move the leader again")
+	isUnpinned := flags.Bool("unpin", false, "let rebalancing move the leader again, and end a manual assignment")
 	options := addClientFlags(command)
 	command.ValidArgsFunction = options.completeArguments(listTopicNames, nil, listNodeNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -1,4 +1,4 @@
-# A send of kafka-go fails while it forgets an exiting node (open)
+# A send of kafka-go failed while it forgot an exiting node (fixed)
 
 **Found by.** `TestClientsSurviveNodeChanges/restart`, once, at 59ee281 on a busy machine.
 
@@ -8,7 +8,8 @@
 omits before it publishes the new leaders. A send in between still selects that broker, and its `Writer` does not retry the error. That needs one response which both
 moves a partition and omits its previous leader, as those of an exit do.
 
-**Fix.** None yet. Listing a departed broker for longer, as for librdkafka, should avoid it. But kafka-go's refresh asks for all topics and names no software, so it looks like the listing of
-an admin tool or of kafkajs, which must not get dead brokers.
+**Fix.** kafka-go refreshes on one long-lived connection, and is the only client without a software name that sends Metadata 8. Such a connection sees an omitted broker
+in one more response. Listing it for a fixed time would also give dead brokers to new clients, whose ListGroups asks every broker.
+The race remains if the refreshing connection itself is replaced in between, as when it led to the node that has exited.
 
-**Test.** No expected failure, because the race lasts microseconds. The test above still forbids the failure, so it can fail again.
+**Test.** `TestKafkaGoGetsTheNewLeadersOneResponseBeforeItLosesTheirBroker` checks the responses. The race lasts microseconds, and was not reproduced.

@@ -44,7 +44,6 @@ func newConnectFixture(t *testing.T) *connectFixture {
 	t.Cleanup(cancel)
 	libraryDirectory, err := filepath.Abs(*kafkaDirectory)
 	require.NoError(t, err)
-	require.DirExists(t, libraryDirectory, "run `make test-connect`")
 	return &connectFixture{testbed: testbed, t: t, ctx: ctx, javaCommand: fmt.Sprintf(
 		"java -Xmx512m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -Djava.io.tmpdir=. -cp '%s/*'", libraryDirectory)}
 }
@@ -143,6 +142,7 @@ func removeDuplicates(values []string) []string {
 }
 
 func TestConnectCopiesAFileWithoutAdmin(t *testing.T) {
+	require.DirExists(t, *kafkaDirectory, "run `make install-clients`")
 	f, user := newConnectFixture(t), "connect"
 	f.createRestrictedUser(user, acl.Topic, acl.Group)
 	restAddress := f.reservePorts().AdminAddress

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
@@ -24,6 +25,8 @@ const (
 	storedTable        = "b=1\na=2\nc=\nd=1\n"
 )
 
+var storedAssignment = []int32{3, 2, 1}
+
 func (c storedCluster) writeVersion4Content() {
 	c.writeCompactedContent()
 	c.writeTransactions()
@@ -33,7 +36,9 @@ func (c storedCluster) writeVersion4Content() {
 	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
 	c.runCommand("acl create team --operation read --prefix --topic tab --topic arch", "")
 	c.runCommand("acl create * --operation read --deny --topic archive", "")
+	c.runCommand("quota set team --client-id importer --producer-rate 10MB", "")
 	c.writeTopicSettings()
+	c.writeToolChanges()
 }
 
 func (c storedCluster) checkVersion4Content() {
@@ -43,7 +48,9 @@ func (c storedCluster) checkVersion4Content() {
 	c.checkTransactions()
 	c.checkSmallCluster()
 	c.checkACLs()
+	require.Regexp(c.t, `team +importer +10MB/s +-`, c.runCommand("quota list", ""))
 	c.checkTopicSettings()
+	c.checkToolChanges()
 }
 
 // writeTopicSettings leaves a topic with record settings, the name of a deleted topic, and cluster settings.
@@ -72,6 +79,27 @@ func (c storedCluster) checkTopicSettings() {
 		values[config.Key] = config.MaybeValue()
 	}
 	require.Subset(c.t, values, map[string]string{"compression.type": "lz4", "message.timestamp.type": "LogAppendTime", "message.timestamp.after.max.ms": "60000"})
+}
+
+// writeToolChanges leaves a manual assignment, and a password with a client's salt.
+func (c storedCluster) writeToolChanges() {
+	ctx, client := newTestContext(c.t), c.newKafkaAdmin()
+	reassigned, err := client.AlterPartitionAssignments(ctx, kadm.AlterPartitionAssignmentsReq{"table": {0: storedAssignment}})
+	require.NoError(c.t, errors.Join(err, reassigned.Error()))
+	altered, err := client.AlterUserSCRAMs(ctx, nil, []kadm.UpsertSCRAM{{User: "team", Mechanism: kadm.ScramSha512, Iterations: 5000, Password: storedPassword}})
+	require.NoError(c.t, errors.Join(err, altered.Error()))
+	c.runCommand("status --wait-for balanced", "")
+}
+
+// checkToolChanges leaves the login to checkACLs.
+func (c storedCluster) checkToolChanges() {
+	ctx, client := newTestContext(c.t), c.newKafkaAdmin()
+	topics, err := client.ListTopics(ctx, "table")
+	require.NoError(c.t, err)
+	require.Equal(c.t, storedAssignment, topics["table"].Partitions[0].Replicas)
+	users, err := client.DescribeUserSCRAMs(ctx, "team")
+	require.NoError(c.t, err)
+	require.Equal(c.t, []kadm.CredInfo{{Mechanism: kadm.ScramSha512, Iterations: 5000}}, users["team"].CredInfos)
 }
 
 func (c storedCluster) checkACLs() {
