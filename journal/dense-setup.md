@@ -44,3 +44,7 @@ bc90009, on other machines, of which one had 65% steal throughout. Half of the n
 
 The median at 200,000/s fell to a fifth, but the tail was far worse. The starved node's leaders went to the two other nodes of its copyset, one of which then completed only 750 to 2,500 appends/s.
 [Dense nodes now have more peers](copysets.md#dense-nodes). At 400,000/s nodes sent 500 to 650 MB/s of Fetch responses and accepted 470 connections/s each, probably because franz-go discards its fetches in flight after a leader change.
+
+## The third run
+
+Do paced handovers and more peers keep one starved machine from overloading others? The same setup answers that.
