@@ -48,3 +48,14 @@ The median at 200,000/s fell to a fifth, but the tail was far worse. The starved
 ## The third run
 
 Do paced handovers and more peers keep one starved machine from overloading others? The same setup answers that.
+
+e64a86b, on machines of which three had 30 to 46% steal, and one client 53%. All 62 million records were checked, and no send failed.
+
+| Appends/s | Acknowledged/s | p50 / p99 / p99.9, ms | Cores of the node; of its machine | Consensus loop busy, median % |
+| --- | --- | --- | --- | --- |
+| 200,000 | 200,900 | 77 / 2,949 / 8,454 | 3.4; 5.1 | 75 |
+| 200,000 during a rebuild | 200,400 | 80 / 1,974 / 5,767 | 3.5; 5.3 | 88 |
+| 400,000 | 327,800 | 5,571 / 58,982 / 71,303 | 3.5; 5.2 | 62 |
+
+Yes: no node made more than 3,500 transfers, and half of the full load was carried. A drain of 5.6 GB took 29 s, but the cluster was not balanced before the run ended.
+**The machines' limit is packets.** Their network passes through one thread, which was 89 to 95% busy at 200,000/s, and round trips then exceeded a second.

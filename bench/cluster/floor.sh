@@ -3,7 +3,7 @@
 #
 # Usage: floor.sh INDEX SERVERS CLIENTS PORT OUTPUT_FILE START_TIME SECONDS [FLAG...]
 #
-# Clients start at the Unix time START_TIME, pass each FLAG to `floor`, which must be in PATH, and write each latency
+# Each FLAG goes to `floor`, which must be in PATH. Clients start at the Unix time START_TIME, and write each latency
 # in microseconds to OUTPUT_FILE. Servers keep their log file in $TMPDIR, by default /var/tmp.
 set -euo pipefail
 
@@ -18,7 +18,7 @@ if ((index < ${#servers[@]})); then
 	directory=$(mktemp -d -p "${TMPDIR:-/var/tmp}")
 	trap 'rm -r "$directory"' EXIT
 	# A server runs until it is stopped, which timeout reports with status 124.
-	timeout $((start_time + seconds + 5 - EPOCHSECONDS)) floor -servers "$addresses" -index "$index" -directory "$directory" || (($? == 124))
+	timeout $((start_time + seconds + 5 - EPOCHSECONDS)) floor -servers "$addresses" -index "$index" -directory "$directory" "${@:8}" || (($? == 124))
 else
 	sleep $((start_time - EPOCHSECONDS))
 	floor -servers "$addresses" -index $((index - ${#servers[@]})) -clients ${#clients[@]} -duration "${seconds}s" -latencies "$output_file" "${@:8}"

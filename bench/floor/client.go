@@ -39,35 +39,46 @@ func runClient(c *config) {
 }
 
 // loadServer returns the latency of each record, counted from the time at which it was due.
-func loadServer(c *config, address string) (latencies []time.Duration) {
-	server := newConnection(net.Dial("tcp", address))
-	server.sendFrame(clientGreetingBytes)
+// The record with index i goes to connection i modulo their number.
+func loadServer(c *config, address string) []time.Duration {
+	connections := make([]*connection, c.connectionCount)
+	var loads sync.WaitGroup
+	for index := range connections {
+		loads.Go(func() {
+			connections[index] = newConnection(net.Dial("tcp", address))
+			connections[index].sendFrame(clientGreetingBytes)
+		})
+	}
+	loads.Wait()
 	recordInterval := time.Second * time.Duration(len(c.addresses)) / time.Duration(c.rate)
-	totalCount := int((warmUpTime + c.duration) / recordInterval)
+	latencies := make([]time.Duration, (warmUpTime+c.duration)/recordInterval)
 	time.Sleep(rand.N(c.batchInterval))
 	startTime := time.Now()
 	go func() {
 		sentCount := 0
 		for range time.Tick(c.batchInterval) {
-			if dueCount := min(int(time.Since(startTime)/recordInterval), totalCount); dueCount > sentCount {
-				server.sendFrame((dueCount - sentCount) * recordBytes)
-				sentCount = dueCount
+			dueCount := min(int(time.Since(startTime)/recordInterval), len(latencies))
+			for index := sentCount; index < min(dueCount, sentCount+len(connections)); index++ {
+				connections[index%len(connections)].sendFrame((1 + (dueCount-1-index)/len(connections)) * recordBytes)
 			}
+			sentCount = dueCount
 		}
 	}()
-	answeredCount := 0
-	for sizeBytes := range server.receiveFrames {
-		elapsed := time.Since(startTime)
-		for range sizeBytes / readerCount / recordBytes {
-			answeredCount++
-			if dueTime := time.Duration(answeredCount) * recordInterval; dueTime > warmUpTime {
-				latencies = append(latencies, elapsed-dueTime)
+	for recordIndex, server := range connections[:min(len(connections), len(latencies))] {
+		loads.Go(func() {
+			for sizeBytes := range server.receiveFrames {
+				elapsed := time.Since(startTime)
+				for range sizeBytes / readerCount / recordBytes {
+					latencies[recordIndex] = elapsed - time.Duration(recordIndex+1)*recordInterval
+					recordIndex += len(connections)
+				}
+				if recordIndex >= len(latencies) {
+					return
+				}
 			}
-		}
-		if answeredCount == totalCount {
-			return latencies
-		}
+			exitOnError(fmt.Errorf("server %s closed a connection before record %d of %d", address, recordIndex, len(latencies)))
+		})
 	}
-	exitOnError(fmt.Errorf("server %s closed the connection after %d of %d records", address, answeredCount, totalCount))
-	return nil
+	loads.Wait()
+	return latencies[warmUpTime/recordInterval:]
 }

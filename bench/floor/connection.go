@@ -13,25 +13,26 @@ const (
 	maxFrameBytes = 4 << 20
 )
 
+var frameContent [maxFrameBytes]byte
+
 // connection exchanges length-prefixed frames whose content has no meaning. One goroutine
 // may send while another receives. Any failure ends the process.
 type connection struct {
 	socket net.Conn
 	input  *bufio.Reader
-	output []byte
 }
 
 func newConnection(socket net.Conn, err error) *connection {
 	exitOnError(err)
-	return &connection{socket: socket, input: bufio.NewReaderSize(socket, 256<<10), output: make([]byte, prefixBytes+maxFrameBytes)}
+	return &connection{socket: socket, input: bufio.NewReaderSize(socket, 64<<10)}
 }
 
 func (c *connection) sendFrame(sizeBytes int) {
 	if sizeBytes > maxFrameBytes {
 		exitOnError(fmt.Errorf("frame of %d bytes exceeds the limit of %d: lower -batch-interval", sizeBytes, maxFrameBytes))
 	}
-	binary.BigEndian.PutUint32(c.output, uint32(sizeBytes))
-	_, err := c.socket.Write(c.output[:prefixBytes+sizeBytes])
+	frame := net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(sizeBytes)), frameContent[:sizeBytes]}
+	_, err := frame.WriteTo(c.socket)
 	exitOnError(err)
 }
 

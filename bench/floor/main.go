@@ -1,8 +1,7 @@
 // Command floor measures the lowest append latency that a cluster's network and disks allow.
 //
-// It moves the bytes of five replicas and three readers, with one fsync per replica, and does
-// nothing else: no consensus, encryption, checksums or segment files. Each server has one
-// client connection and replicates to the next four servers.
+// It moves the bytes of all replicas and three readers, with one fsync per replica, and does
+// nothing else: no consensus, encryption, checksums or segment files. Each server replicates to the next ones.
 package main
 
 import (
@@ -15,9 +14,8 @@ import (
 )
 
 const (
-	recordBytes   = 1 << 10
-	followerCount = 4
-	readerCount   = 3
+	recordBytes = 1 << 10
+	readerCount = 3
 	// maxPendingBatches bounds the unanswered batches of a connection.
 	maxPendingBatches = 1 << 16
 )
@@ -27,7 +25,8 @@ type config struct {
 	index, clientCount      int
 	directory, latencyPath  string
 	listenHost              string
-	rate                    int
+	rate, replicaCount      int
+	connectionCount         int
 	batchInterval, duration time.Duration
 }
 
@@ -39,6 +38,8 @@ func main() {
 	flag.StringVar(&c.listenHost, "listen-host", "", "IP address on which a server listens (default: all)")
 	flag.StringVar(&c.directory, "directory", "/var/tmp", "directory of a server's log file")
 	flag.IntVar(&c.rate, "rate", 60000, "appends per second, of all clients together")
+	flag.IntVar(&c.replicaCount, "replicas", 5, "number of servers that sync each record")
+	flag.IntVar(&c.connectionCount, "connections", 1, "client connections of each server, which get the records in turn")
 	flag.DurationVar(&c.batchInterval, "batch-interval", time.Millisecond, "time between two batches for one server")
 	flag.DurationVar(&c.duration, "duration", 15*time.Second, "length of the measurement")
 	flag.StringVar(&c.latencyPath, "latencies", "", "file to which a client writes each latency in microseconds, so that those of all clients can be pooled")
@@ -54,12 +55,12 @@ func main() {
 
 func (c *config) validate() error {
 	switch {
-	case len(c.addresses) <= followerCount:
-		return fmt.Errorf("-servers has %d addresses: expected more than %d", len(c.addresses), followerCount)
+	case len(c.addresses) < c.replicaCount:
+		return fmt.Errorf("-servers has %d addresses: expected at least %d", len(c.addresses), c.replicaCount)
 	case c.index < 0 || c.index >= len(c.addresses) || c.clientCount > 0 && c.index >= c.clientCount:
 		return fmt.Errorf("-index %d is out of range", c.index)
-	case c.rate <= 0 || c.batchInterval <= 0 || c.duration <= 0:
-		return errors.New("-rate, -batch-interval and -duration must be positive")
+	case c.rate <= 0 || c.replicaCount <= 0 || c.connectionCount <= 0 || c.batchInterval <= 0 || c.duration <= 0:
+		return errors.New("-rate, -replicas, -connections, -batch-interval and -duration must be positive")
 	}
 	return nil
 }

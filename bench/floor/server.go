@@ -5,12 +5,14 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	logFileBytes = 128 << 20
+	logFileBytes        = 128 << 20
+	maxPendingResponses = 1024
 	// The size of a connection's first frame identifies its sender.
 	clientGreetingBytes, leaderGreetingBytes = 0, 1
 )
@@ -29,40 +31,64 @@ func runServer(c *config) {
 	exitOnError(err)
 	writes := make(chan logWrite, maxPendingBatches)
 	go syncWrites(c.directory, writes)
+	requests := make(chan request, maxPendingBatches)
+	startReplication := sync.OnceFunc(func() { go replicateRequests(c, requests, writes) })
 	for {
-		go serveConnection(c, newConnection(listener.Accept()), writes)
+		sender := newConnection(listener.Accept())
+		go func() {
+			for greetingBytes := range sender.receiveFrames {
+				if greetingBytes == clientGreetingBytes {
+					startReplication()
+					serveClient(sender, requests)
+				} else {
+					serveLeader(sender, writes)
+				}
+			}
+		}()
 	}
 }
 
-func serveConnection(c *config, sender *connection, writes chan<- logWrite) {
-	for greetingBytes := range sender.receiveFrames {
-		if greetingBytes == clientGreetingBytes {
-			replicateBatches(c, sender, writes)
-			return
-		}
-		for sizeBytes := range sender.receiveFrames {
-			writes <- logWrite{sizeBytes, func() { sender.sendFrame(0) }}
-		}
+func serveLeader(leader *connection, writes chan<- logWrite) {
+	for sizeBytes := range leader.receiveFrames {
+		writes <- logWrite{sizeBytes, func() { leader.sendFrame(0) }}
 	}
 }
 
-// replicateBatches answers each batch with the bytes of its readers, once a majority has synced it.
-func replicateBatches(c *config, client *connection, writes chan<- logWrite) {
-	pendingSizes := make(chan int, maxPendingBatches)
+// request is a client's frame. Its size goes to committedSizes once a majority has synced it.
+type request struct {
+	sizeBytes      int
+	committedSizes chan<- int
+}
+
+// serveClient answers each request with the bytes of its readers.
+func serveClient(client *connection, requests chan<- request) {
+	committedSizes := make(chan int, maxPendingResponses)
+	go func() {
+		for sizeBytes := range committedSizes {
+			client.sendFrame(readerCount * sizeBytes)
+		}
+	}()
+	for sizeBytes := range client.receiveFrames {
+		requests <- request{sizeBytes, committedSizes}
+	}
+}
+
+// replicateRequests sends all waiting requests as one batch.
+func replicateRequests(c *config, requests <-chan request, writes chan<- logWrite) {
+	pendingBatches := make(chan []request, maxPendingBatches)
 	var mutex sync.Mutex
-	var syncedCounts [followerCount + 1]int
-	answeredCount := 0
+	syncedCounts, committedCount := make([]int, c.replicaCount), 0
 	recordSync := func(replicaIndex int) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		syncedCounts[replicaIndex]++
-		sorted := syncedCounts
-		slices.Sort(sorted[:])
-		for ; answeredCount < sorted[followerCount/2]; answeredCount++ {
-			client.sendFrame(readerCount * <-pendingSizes)
+		for quorumCount := slices.Sorted(slices.Values(syncedCounts))[(c.replicaCount-1)/2]; committedCount < quorumCount; committedCount++ {
+			for _, r := range <-pendingBatches {
+				r.committedSizes <- r.sizeBytes
+			}
 		}
 	}
-	var followers [followerCount]*connection
+	followers := make([]*connection, c.replicaCount-1)
 	for index := range followers {
 		follower := newConnection(net.Dial("tcp", c.addresses[(c.index+index+1)%len(c.addresses)]))
 		follower.sendFrame(leaderGreetingBytes)
@@ -73,11 +99,20 @@ func replicateBatches(c *config, client *connection, writes chan<- logWrite) {
 			}
 		}()
 	}
-	for sizeBytes := range client.receiveFrames {
-		pendingSizes <- sizeBytes
-		writes <- logWrite{sizeBytes, func() { recordSync(followerCount) }}
+	for first := range requests {
+		batch, sizeBytes := []request{first}, first.sizeBytes
+		for len(requests) > 0 && sizeBytes < maxFrameBytes/2 {
+			batch = append(batch, <-requests)
+			sizeBytes += batch[len(batch)-1].sizeBytes
+		}
+		pendingBatches <- batch
+		writes <- logWrite{sizeBytes, func() { recordSync(len(followers)) }}
 		for _, follower := range followers {
 			follower.sendFrame(sizeBytes)
+		}
+		// One client has batched its records already.
+		if c.connectionCount > 1 {
+			time.Sleep(c.batchInterval)
 		}
 	}
 }
