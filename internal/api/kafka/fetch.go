@@ -99,6 +99,8 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	}
 	f.session = c.fetchSession
 	f.awaitBacklogPause()
+	f.awaitTailDelay(c.server.counters.fetchDelay.StartFetch())
+	defer c.server.counters.fetchDelay.EndFetch()
 	current.trace.EndStage(stage.Pacing)
 	f.listPartitions()
 	c.resolveTargets(c.writer, current, f.targets)

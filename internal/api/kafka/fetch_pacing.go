@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/pacing"
 )
 
@@ -55,6 +56,15 @@ func (f *fetch) awaitBacklogPause() {
 	if pause, f.request.MaxBytes = c.backlog.planFetch(f.request.MaxBytes, f.startTime); pause > 0 {
 		c.sleepUntil(f.startTime.Add(pause))
 		c.previousFetch.isBufferFull = true // the limit is the server's
+	}
+}
+
+// awaitTailDelay lets records accumulate for a long poll whose previous response was small and complete, while the core loop is busy.
+func (f *fetch) awaitTailDelay(delay time.Duration) {
+	c := f.connection
+	previous := c.previousFetch
+	if delay > 0 && f.request.MinBytes > 0 && previous.recordBytes < minUrgentFetchBytes && !previous.hasMoreRecords && !c.writer.IsOnMain() {
+		c.sleepUntil(sched.GetEarlier(c.lastResponseTime.Add(delay), f.startTime.Add(clampMillis(f.request.MaxWaitMillis, 0, maxFetchWait))))
 	}
 }
 

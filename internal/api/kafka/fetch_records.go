@@ -27,6 +27,8 @@ type fetchSummary struct {
 	recordBytes int
 	// isBufferFull means that the server's limit, not the client's, ended the response.
 	isBufferFull bool
+	// hasMoreRecords means that any limit did.
+	hasMoreRecords bool
 }
 
 // recordBuffer is a buffer and its share of the response memory. The zero value is empty.
@@ -73,7 +75,7 @@ func (f *fetch) readRecords() error {
 
 	for {
 		isBufferFull := f.fillBuffer(firstIndex)
-		*previous = fetchSummary{recordBytes: f.recordBytes, isBufferFull: isBufferFull}
+		*previous = fetchSummary{recordBytes: f.recordBytes, isBufferFull: isBufferFull, hasMoreRecords: f.hasMoreRecords}
 		if !isBufferFull {
 			return nil
 		}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/api/kafka/fetchdelay"
 	"github.com/churnlog/churnlog/internal/base/latency"
 )
 
@@ -52,6 +53,7 @@ type counters struct {
 	failedLoginCount        atomic.Uint64
 	// A Produce request is in appendLatencies if it appended a batch, and otherwise in refusalLatencies.
 	appendLatencies, refusalLatencies latency.Recorder
+	fetchDelay                        fetchdelay.Policy
 }
 
 func (c *counters) recordProduce(appendedBytes int, duration time.Duration) {
@@ -61,6 +63,7 @@ func (c *counters) recordProduce(appendedBytes int, duration time.Duration) {
 	}
 	c.producedBytes.Add(uint64(appendedBytes))
 	c.appendLatencies.Observe(duration)
+	c.fetchDelay.RecordAppend(duration)
 }
 
 // GetStats returns the current gauges and counters.
