@@ -37,6 +37,7 @@ type options struct {
 
 	workloadNames   []string
 	connectionCount int
+	partitionCount  int
 	readerCount     int
 	duration        time.Duration
 	warmUpTime      time.Duration
@@ -61,6 +62,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.DurationVar(&o.roundTripTime, "round-trip", 0, "delay between churnlog nodes, through a proxy on the client's cores")
 	flags.StringSliceVar(&o.workloadNames, "workloads", []string{"requests", "batches", "bytes", "hot"}, "any of "+strings.Join(listWorkloadNames(), ", "))
 	flags.IntVar(&o.connectionCount, "connections", 0, "producer connections in total; 0 selects the workload's number")
+	flags.IntVar(&o.partitionCount, "partitions", 0, "partitions in total; 0 selects the workload's number")
 	flags.IntVar(&o.readerCount, "readers", 0, "tailing readers of every partition")
 	flags.DurationVar(&o.duration, "duration", 5*time.Second, "measured time of each workload")
 	flags.DurationVar(&o.warmUpTime, "warm-up", time.Second, "unmeasured load before each workload; a JVM needs 20s")

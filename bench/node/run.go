@@ -55,7 +55,7 @@ type run struct {
 
 func measureWorkload(ctx context.Context, s *servers, load workload, o *options) (result, error) {
 	clusterCount := len(s.clusters)
-	load.partitionCount = max(load.partitionCount/clusterCount, 1)
+	load.partitionCount = max(cmp.Or(o.partitionCount, load.partitionCount)/clusterCount, 1)
 	load.connectionCount = (cmp.Or(o.connectionCount, load.connectionCount) + clusterCount - 1) / clusterCount
 	for remainingTime := o.warmUpTime; remainingTime > 0; {
 		warmUpOptions := options{readerCount: o.readerCount, maxGigabytes: o.maxGigabytes, duration: remainingTime, system: o.system}
