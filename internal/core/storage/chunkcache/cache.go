@@ -28,6 +28,9 @@ const (
 	defaultCapacityBytes = 128 << 20
 	// prefetchRequestCount is how far the cache loads ahead of a sequential reader.
 	prefetchRequestCount = 8
+	// maxLoadingRequestCount is the size of the unfinished loads from which a miss waits. It exceeds what a node runs at a
+	// time. Further reservations would only evict the partly read chunks of other readers, which then load them again.
+	maxLoadingRequestCount = 40
 	// pinTimeout ends the pin of a chunk whose reader has not returned.
 	pinTimeout = 5 * time.Second
 	// missTimeout ends a miss that waits for space and whose read was not repeated. A reader that has
@@ -81,6 +84,8 @@ type Cache struct {
 	pinned, evictable, partlyRead list.List
 	// evictableBytes includes partlyRead.
 	evictableBytes int64
+	// loadingBytes is the size of the chunks without data.
+	loadingBytes int64
 	// unstartedLoads are the loading chunks that Loop has yet to pass to Config.LoadRange.
 	unstartedLoads []*chunk
 	// misses has at most one per first chunk. Another would reload and pin chunks that the first has delivered.

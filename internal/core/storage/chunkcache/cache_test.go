@@ -147,3 +147,13 @@ func TestAbandonedMissesDelayAReaderByOnlyOnePin(t *testing.T) {
 	f.startReader("a", func() int { return requestBytes }, 0, func() { isFinished = true })
 	require.True(t, f.simulator.RunUntil(10*time.Second, func() bool { return isFinished }))
 }
+
+func TestWaitingMissesEvictNoPartlyReadChunk(t *testing.T) {
+	const readerCount, readBytes = 400, requestBytes - 10
+	f, finishedCount := newFixture(t, 1, 128), 0
+	for index := range readerCount {
+		f.startReader(fmt.Sprint(index), func() int { return readBytes }, 0, func() { finishedCount++ })
+	}
+	require.True(t, f.simulator.RunUntil(10*time.Minute, func() bool { return finishedCount == readerCount }))
+	require.Less(t, f.GetStats().LoadedBytes, uint64(readerCount*objectBytes*102/100))
+}

@@ -97,7 +97,8 @@ func (c *Cache) admitMissesLocked() (finished []*Miss) {
 				addedBytes += c.getChunkBytes(requested.object, index)
 			}
 		}
-		if addedBytes > 0 && reservedBytes > c.config.CapacityBytes/2 && reservedBytes+addedBytes > c.config.CapacityBytes {
+		lacksSpace := reservedBytes > c.config.CapacityBytes/2 && reservedBytes+addedBytes > c.config.CapacityBytes
+		if addedBytes > 0 && (lacksSpace || c.loadingBytes >= maxLoadingRequestCount*c.config.RequestBytes) {
 			break
 		}
 		_ = c.waitingMisses.PopFront()
@@ -166,6 +167,7 @@ func (c *Cache) ensureChunkLocked(object Object, index int64) *chunk {
 	if c.chunks[id] == nil {
 		c.chunks[id] = &chunk{id: id, sizeBytes: c.getChunkBytes(object, index)}
 		c.stats.CachedBytes += c.chunks[id].sizeBytes
+		c.loadingBytes += c.chunks[id].sizeBytes
 		c.unstartedLoads = append(c.unstartedLoads, c.chunks[id])
 	}
 	return c.chunks[id]
@@ -181,6 +183,9 @@ func (c *Cache) evictLocked() {
 
 func (c *Cache) finishLoad(loading *chunk, data []byte, err error) {
 	c.mutex.Lock()
+	if c.loadingBytes -= loading.sizeBytes; c.waitingMisses.Len() > 0 {
+		c.postMaintenanceLocked()
+	}
 	if err != nil {
 		c.dropLocked(loading)
 		c.recordFailureLocked(loading.id.key, err)
