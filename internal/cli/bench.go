@@ -42,6 +42,7 @@ To divide a run among N machines, give each the same flags, the same --start-at 
 	flags.Var(newAddressListValue(&config.Brokers), "brokers", "comma-separated Kafka addresses of any nodes")
 	flags.StringVar(&config.Topic, "topic", config.Topic, "name of the topic")
 	addLoadFlags(flags, &config)
+	flags.StringSliceVar(&config.Racks, "racks", nil, "comma-separated `zones` that the consumers name as their rack, in turn")
 	flags.IntVar(&config.SkippedKeyCount, "skip-hot-keys", 0, "omit this many of the most frequent keys; 60 leaves the next with 0.27% of the records")
 	flags.BoolVar(&config.Rereads, "reread", false, "after the run, check again all records that --retention-time keeps")
 	flags.Var(newDurationValue(&config.Timeout), "timeout", "limit on each wait without progress")

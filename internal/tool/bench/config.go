@@ -73,6 +73,8 @@ type Config struct {
 	ReaderCount int
 	// ConsumerCount is the number of clients that divide the partitions of each tailing reader.
 	ConsumerCount int
+	// Racks, unless empty, has the racks that the consumers name in turn.
+	Racks []string
 	// UsesGroups makes each tailing reader a consumer group, which may repeat records after a rebalance.
 	UsesGroups bool
 	// TopicsPerGroup, unless it is 0, divides each tailing reader into consumer groups of ConsumerCount

@@ -79,6 +79,9 @@ func (s *readerSet) startReader(recorder *readRecorder, consumerCount int, reset
 }
 
 func (s *readerSet) startConsumer(recorder *readRecorder, options ...kgo.Opt) error {
+	if racks := s.config.Racks; len(racks) > 0 {
+		options = append(options, kgo.Rack(racks[len(s.cancels)%len(racks)]))
+	}
 	client, err := newClient(s.config, options...)
 	if err != nil {
 		return err
