@@ -68,12 +68,12 @@ func hashGroup(g Group) (hash uint64) {
 }
 
 // ListChangedGroups returns the sorted IDs of the groups whose rows may differ from those of earlier, which may be nil.
-// isKnown is false unless v or one of its recent predecessors has the groups of earlier.
-func (v *View) ListChangedGroups(earlier *View) (groupIDs []identity.GroupID, isKnown bool) {
+// isKnown is false unless this view or one of its recent predecessors has the groups of earlier.
+func (t *groupTable) ListChangedGroups(earlier *View) (groupIDs []identity.GroupID, isKnown bool) {
 	if earlier == nil {
 		return nil, false
 	}
-	for _, set := range slices.Backward(v.changes) {
+	for _, set := range slices.Backward(t.changes) {
 		if set.fingerprint == earlier.changes.getLast().fingerprint {
 			slices.Sort(groupIDs)
 			return slices.Compact(groupIDs), true

@@ -1,14 +1,13 @@
 package metadata
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 
 	"github.com/churnlog/churnlog/internal/base/account"
 	"github.com/churnlog/churnlog/internal/base/acl"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/quota"
-	"github.com/churnlog/churnlog/internal/base/radix"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -52,9 +51,11 @@ type View struct {
 	Counters
 	Settings Settings
 
-	nodes  table[identity.NodeID, *Node]
-	topics table[identity.Token, *Topic]
-	groups radix.Table[identity.GroupID, Group]
+	// Only the methods of these tables write them, before the view is published, so commands and deltas derive identical indexes.
+	nodeTable
+	topicTable
+	groupTable
+
 	users  table[string, *account.User]
 	acls   *acl.Table
 	quotas *quota.Table
@@ -62,21 +63,21 @@ type View struct {
 	retiredJoins []RetiredJoin
 	// releasedBrokerIDs is ordered and shared in the same way. It may have IDs that are in use again.
 	releasedBrokerIDs []ReleasedBrokerID
+}
 
-	// The remaining fields are derived from the rows, by the functions in index.go.
-	nodesByName        table[nodeNameKey, *Node]
-	topicsByName       table[string, *Topic]
-	topicIndex         *topicIndex
-	groupsByNode       table[nodeGroupKey, struct{}]
-	movesByNode        table[nodeGroupKey, struct{}]
-	replicaIDs         table[identity.ReplicaID, struct{}]
-	nodeReplicaCounts  table[identity.NodeID, int]
-	topicGroupCounts   table[identity.Token, int]
-	changes            changeLog
-	activeNodeCount    int // at least 1
-	creatingGroupCount int
-	movingGroupCount   int
-	soleVoterCount     int
+func newEmptyView(clusterID identity.ClusterID) *View {
+	return &View{
+		ClusterID: clusterID, Settings: DefaultSettings(),
+		nodeTable: newNodeTable(), topicTable: newTopicTable(), groupTable: newGroupTable(), users: newTable[string, *account.User](cmp.Less),
+	}
+}
+
+// newSuccessor returns an unpublished copy of v with the next version, in constant time.
+func (v *View) newSuccessor() *View {
+	next := *v
+	next.Version++
+	next.nodeTable, next.topicTable, next.groupTable, next.users = v.cloneNodes(), v.cloneTopics(), v.cloneGroups(), v.users.clone()
+	return &next
 }
 
 // NewInitialView returns version 1 of a new cluster. The founder has NodeID 1 and
@@ -99,129 +100,6 @@ func NewInitialView(clusterID identity.ClusterID, founder Join) (*View, error) {
 	}
 	t.writeTopic(topic)
 	return t.View, nil
-}
-
-// GetNode returns the node with the given ID.
-func (v *View) GetNode(id identity.NodeID) (Node, bool) { return getRow(v.nodes, id) }
-
-// Nodes yields all nodes by ascending ID.
-func (v *View) Nodes() iter.Seq[Node] { return iterateRows(v.nodes) }
-
-// ListNodeIDs returns the IDs of all nodes in ascending order.
-func (v *View) ListNodeIDs() []identity.NodeID {
-	nodeIDs := make([]identity.NodeID, 0, v.CountNodes())
-	for node := range v.Nodes() {
-		nodeIDs = append(nodeIDs, node.ID)
-	}
-	return nodeIDs
-}
-
-// FindNodes returns the incarnations that have the given name, newest first.
-func (v *View) FindNodes(name string) []Node {
-	var nodes []Node
-	for key, node := range v.nodesByName.ascendFrom(nodeNameKey{name: name}) {
-		if key.name != name {
-			break
-		}
-		nodes = append(nodes, *node)
-	}
-	slices.Reverse(nodes)
-	return nodes
-}
-
-// FindJoinedNode returns the node that a Join with this name and token created.
-func (v *View) FindJoinedNode(name string, token identity.Token) (Node, bool) {
-	for _, node := range v.FindNodes(name) {
-		if node.JoinToken == token {
-			return node, true
-		}
-	}
-	return Node{}, false
-}
-
-// CountNodes returns the number of nodes in any state.
-func (v *View) CountNodes() int { return v.nodes.tree.Len() }
-
-// CountActiveNodes returns the number of nodes in state NodeActive.
-func (v *View) CountActiveNodes() int { return v.activeNodeCount }
-
-// GetTopic returns the topic with the given name, which may be internal or deleting.
-func (v *View) GetTopic(name string) (Topic, bool) {
-	return copyTopic(v.topicIndex.byName.findRow(v.topicsByName, name, func(row *Topic) bool { return row.Name == name }))
-}
-
-// GetTopicByID returns the topic with the given ID.
-func (v *View) GetTopicByID(id identity.Token) (Topic, bool) {
-	return copyTopic(v.topicIndex.byID.findRow(v.topics, id, func(row *Topic) bool { return row.ID == id }))
-}
-
-// Topics yields all topics by ascending name, internal and deleting ones included.
-func (v *View) Topics() iter.Seq[Topic] { return iterateRows(v.topicsByName) }
-
-// GetGroup returns the group with the given ID.
-func (v *View) GetGroup(id identity.GroupID) (Group, bool) {
-	if group, exists := v.groups.Get(id); exists {
-		return *group, true
-	}
-	return Group{}, false
-}
-
-// Groups yields all groups by ascending ID.
-func (v *View) Groups() iter.Seq[Group] {
-	return func(yield func(Group) bool) {
-		for _, group := range v.groups.All() {
-			if !yield(*group) {
-				return
-			}
-		}
-	}
-}
-
-// SharedGroups is Groups without copies. The caller must not modify a row.
-func (v *View) SharedGroups() iter.Seq[*Group] { return v.groups.Values() }
-
-// HasCreatingGroups reports whether IsCreating holds for any group.
-func (v *View) HasCreatingGroups() bool { return v.creatingGroupCount > 0 }
-
-// CountMoves returns the number of open moves.
-func (v *View) CountMoves() int { return v.movingGroupCount }
-
-// CountGroups returns the number of groups, internal ones included.
-func (v *View) CountGroups() int { return v.groups.Len() }
-
-// GroupsOnNode yields, by ascending ID, the groups that have a member on the node.
-func (v *View) GroupsOnNode(id identity.NodeID) iter.Seq[Group] {
-	return v.iterateGroupsOfNode(v.groupsByNode, id)
-}
-
-func (v *View) iterateGroupsOfNode(index table[nodeGroupKey, struct{}], id identity.NodeID) iter.Seq[Group] {
-	return func(yield func(Group) bool) {
-		for key := range index.ascendFrom(nodeGroupKey{nodeID: id}) {
-			if group, _ := v.groups.Get(key.groupID); key.nodeID != id || !yield(*group) {
-				return
-			}
-		}
-	}
-}
-
-// HasReplica reports whether a group has a member on a node.
-func (v *View) HasReplica(nodeID identity.NodeID, groupID identity.GroupID) bool {
-	_, exists := v.groupsByNode.get(nodeGroupKey{nodeID, groupID})
-	return exists
-}
-
-// MovesOnNode yields, by ID, the groups whose open move adds a replica to a node or removes one from it.
-func (v *View) MovesOnNode(id identity.NodeID) iter.Seq[Group] {
-	return v.iterateGroupsOfNode(v.movesByNode, id)
-}
-
-// HasSoleVoters reports whether any group has only one voter.
-func (v *View) HasSoleVoters() bool { return v.soleVoterCount > 0 }
-
-// CountReplicas returns the number of groups that GroupsOnNode yields.
-func (v *View) CountReplicas(id identity.NodeID) int {
-	count, _ := v.nodeReplicaCounts.get(id)
-	return count
 }
 
 // GetTargetReplicaCount returns the number of voters that group should have. For an
