@@ -107,6 +107,21 @@ They now [leave a loop that stays busy](many-partitions.md#peer-sockets). [Kafka
 Not measured: more than 9,968 connections, because the test machines allow 20,000 descriptors; and a real round trip, because their kernel lacks the
 queuing disciplines. A real link also carries at most the maximum of `net.ipv4.tcp_wmem`, by default 4 MiB, per round trip: 140 MB/s at 30 ms.
 
+## The cost at a medium load
+
+The [local benchmark](disk-scheduling.md#writeback-of-segments) took 35% more CPU time than with 00061e2. Its eight nodes take 2,500 appends/s each, which keeps a single loop 75% busy, and so starts the I/O loops.
+Three alternating runs of 10 s without churn, on a quiet machine:
+
+| | Cores of all nodes | p50, ms | p99.9, ms |
+| --- | --- | --- | --- |
+| 00061e2 | 9.7 to 10.0 | 3.6 to 3.8 | 13 to 17 |
+| e64a86b | 13.2 to 13.8, of which the I/O loops have 4.7 to 5.3 | 3.1 to 3.8 | 10, 11, 19 |
+| Both with `GOMAXPROCS=2`, which has no I/O loop: 00061e2 | 9.7 | 3.5 to 3.7 | 15 to 17 |
+| e64a86b | 9.3 to 9.5 | 3.9 to 4.1 | 14 to 16 |
+
+So the I/O loops are the whole difference, and buy about 0.5 ms of p50 with half a core per node. The threshold stays: only a machine with spare cores has them, and without them the p50 is above the last release's.
+A threshold on the length of a pass instead of the busy time was not built.
+
 ## Details: Event loops
 
 The *core loop* owns all consensus state, and never blocks. Each connection has a reading and a writing coroutine. They leave

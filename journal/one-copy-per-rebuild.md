@@ -86,6 +86,19 @@ Only waiting helps, and it also keeps the mesh of links narrow, because whole co
 A drain without a successor took 9.9 s at the median, which is its bytes at the 250 MB/s that its receivers share while appends are delayed. By calculation, the aim of twice its largest replica needs at least twice that
 rate. [A drain of 1,000 MB/s raised the service time by half](background-transfers.md#the-signal), so the rate stays.
 
+## `refill-delay` on real processes
+
+Twelve nodes in three zones held 50 MB each, under default franz-go clients that checked every record. Each was rebuilt once, 2 s after the previous join, in one run per row.
+
+| Order | `refill-delay` | Copies per byte | Campaign, s |
+| --- | --- | --- | --- |
+| Zones in turn | 0 | 2.04 | 35 |
+| Zones in turn | 15 s | 1.54 | 49 |
+| Zone by zone | 6 s | 1.51 | 42 |
+
+The aim of 1.1 is out of reach of a short campaign. The first drain of a zone has no successor, so n rebuilds in it copy at least (n + 1) / n times their data, which is 1.25 here. That drain also enlarges the nodes that are rebuilt next.
+Joining a spare node before the first drain avoids both: `TestRefillDelayKeepsANewNodeEmptyForTheNextDrain` shows it receive exactly the leaving node's replicas.
+
 ## Details: One copy per rebuild
 
 A node *refills* from when it is a fifth below the mean replica count of its zone until its last incoming move closes. It first gets the replicas with the

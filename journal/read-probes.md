@@ -111,6 +111,11 @@ The third row would hedge on the ordinary noise of a real round trip, which the 
 
 Ten nodes with one reader now send 8.5 frames per append at 200 appends/s per node, and 11.1 at 20. Heartbeats are 2.3 of the latter. Halving them on links with traffic would delay the reports of stalls, and was not built.
 
+## A wait of 100 ms after a leader change
+
+In rebuilds on one machine, the slowest 1% of Fetch requests spent 98 to 116 ms in their confirmation, whatever the load. A read [on an I/O loop](reads-off-the-loop.md) waits for the probes of a quorum that groups share.
+When the last group left that quorum, nothing followed its responses, and the wait ran into its timeout. It now ends then. In two pairs of 12 rebuilds, the readers' p99.9 was 2.6 and 1.3 times the appends' before, and 1.5 and 1.4 times afterwards.
+
 ## Details: Reads and leader transfer
 
 Most reads are confirmed per pair of nodes. The leader's node sends a numbered probe to peers of the groups that

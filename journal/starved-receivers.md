@@ -42,6 +42,18 @@ hashed them, in place of the tunnel. Other work kept the load average at 40 to 1
 The last row ran beside the last three figures of the first two. So the receiver's CPU time is back at that of 00061e2. The sender still takes 3.1 to 3.5 s per GB
 against 3.1 to 3.2, with half as many context switches again, because it reads in steps of 256 KiB.
 
+## Thousands of small replicas
+
+On twelve eight-core machines with 5,000 replicas each, two refills ran at 126 and 121 MB/s. The receivers' samples show two further causes.
+
+| Refill | Cause | Change |
+| --- | --- | --- |
+| 4.1 GB | After 12 s its loop was 50% busy, which counted as headroom, so it received its whole share of leaders. The loop was then 98% busy, and the copies fell from 260 to about 50 MB/s | A node that copies gains leaders only if its loop and the median one are together at most 75% busy |
+| 8.8 GB, with 50% steal | 256 open moves of 1.8 MB each took 3.7 s on average, and ran in waves. The rate alternated between 12 and 150 MB/s | From 10,000 groups, a node gets four times as many moves while they have less than 2 GiB to copy |
+
+Three nodes on tmpfs held 10,000 partitions of two replicas at 4,000 appends/s, and a fourth joined and was stopped for half of the time. At a load average of 160 to 240, it had its 5,000 replicas after 19.5 and 28.1 s before both
+changes, and after 17.4 and 14.2 s with them. Before, it ran out of copies over 20 times per refill, and afterwards at most once. Separate machines have not run this.
+
 ## What stands in the way
 
 A tenth less of the node's CPU time is 3 to 4% of such a machine, and the slowest receiver lacked 17%. A receiver whose host withholds a quarter of two cores can therefore still miss the promise.

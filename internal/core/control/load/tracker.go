@@ -69,6 +69,8 @@ type Assessment struct {
 	Strain Strain
 	// HasHeadroom means that the node is measured, unstrained and clear of every limit.
 	HasHeadroom bool
+	// LacksLoopTime means that despite HasHeadroom, its loop could not do the work of the median node beside its present work.
+	LacksLoopTime bool
 }
 
 type node struct {
@@ -150,6 +152,7 @@ func (t *Tracker) Update(now time.Time) (changedIDs []identity.NodeID) {
 			strainedCount++
 		}
 		n.HasHeadroom = n.Strain == Unstrained && slices.Max(n.ratios[:]) < clearRatio
+		n.LacksLoopTime = n.HasHeadroom && n.means[busySignalIndex]+medians[busySignalIndex] > maxBusyFraction
 	}
 	return changedIDs
 }

@@ -123,3 +123,16 @@ func TestSampleOmitsTheMeanOfFewEvents(t *testing.T) {
 	}
 	require.Equal(t, Sample{ServiceTime: 5 * time.Millisecond, BusyPermille: 200, StealPermille: 100}, NewSample(earlier, later))
 }
+
+func TestLoopLacksTimeIfItCannotAddTheMedianLoad(t *testing.T) {
+	for medianPermille, expected := range map[int]bool{300: false, 800: true} {
+		var tracker Tracker
+		runTracker(&tracker, 12, time.Minute, func(nodeID identity.NodeID) Sample {
+			if nodeID == 0 {
+				return Sample{BusyPermille: 400}
+			}
+			return Sample{BusyPermille: medianPermille}
+		})
+		require.Equal(t, Assessment{HasHeadroom: true, LacksLoopTime: expected}, tracker.GetAssessment(0))
+	}
+}

@@ -10,6 +10,10 @@ const (
 	maxMovesPerPlan = 512
 	// groupsPerLimit is the number of groups to which the limits on the count of moves apply unscaled.
 	groupsPerLimit = 5000
+	// A move takes seconds on loaded nodes, of which a small replica copies for milliseconds. From twice groupsPerLimit, a node
+	// with less than minPipelineBytes to copy therefore gets up to smallMoveFactor times as many. See journal/starved-receivers.md.
+	minPipelineBytes = 2 << 30
+	smallMoveFactor  = 4
 )
 
 // planBuilder collects the operations and blockers of a plan, and bounds its moves.
@@ -19,6 +23,8 @@ type planBuilder struct {
 	// Only the limits on moves apply.
 	limits              Limits
 	maxPlannedMoveCount int
+	// maxSmallMoveCount replaces limits.MaxIncomingMoves below minPipelineBytes.
+	maxSmallMoveCount int
 
 	// hasOpenMoves and openRepairCount include planned moves.
 	hasOpenMoves                      bool
@@ -36,7 +42,11 @@ func newPlanBuilder(view *metadata.View, limits Limits) planBuilder {
 	scale := max(1, view.CountGroups()/groupsPerLimit)
 	limits.MaxIncomingMoves *= scale
 	limits.MaxOutgoingMoves *= scale
-	return planBuilder{view: view, limits: limits, maxPlannedMoveCount: max(maxMovesPerPlan, limits.MaxOutgoingMoves), blockerIndexes: map[blockerKey]int{}}
+	b := planBuilder{view: view, limits: limits, maxPlannedMoveCount: max(maxMovesPerPlan, limits.MaxOutgoingMoves), blockerIndexes: map[blockerKey]int{}}
+	if scale > 1 {
+		b.maxSmallMoveCount = smallMoveFactor * limits.MaxIncomingMoves
+	}
+	return b
 }
 
 func (b *planBuilder) emitOperation(operation metadata.Operation) {
@@ -77,7 +87,8 @@ func (b *planBuilder) canSend(source *node) bool {
 
 // canReceive reports whether the limits allow another move to target.
 func (b *planBuilder) canReceive(target *node) bool {
-	return target.incomingMoveCount < b.limits.MaxIncomingMoves && target.incomingBytes < b.limits.MaxIncomingBytes
+	hasSmallMoves := target.incomingMoveCount < b.maxSmallMoveCount && target.incomingBytes < minPipelineBytes
+	return (target.incomingMoveCount < b.limits.MaxIncomingMoves || hasSmallMoves) && target.incomingBytes < b.limits.MaxIncomingBytes
 }
 
 // isRefillTarget is false before cluster version 3, because builds of version 2 apply OpenMove.IsRefill differently.

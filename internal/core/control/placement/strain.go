@@ -39,12 +39,12 @@ func (p *clusterModel) markControllerLeader() {
 }
 
 // canLeadWell reports whether n has the capacity to become the leader of g. A node that receives copies must
-// have shown that they do not disturb it.
+// have shown that they do not disturb it, and that its leaders would not slow them down.
 func (n *node) canLeadWell(g *group) bool {
 	if g.isWarm {
 		return n.Strain == load.Unstrained && !n.isBusy() && !n.leadsController
 	}
-	return n.Strain == load.Unstrained && (!n.isBusy() || n.HasHeadroom)
+	return n.Strain == load.Unstrained && (!n.isBusy() || n.HasHeadroom && !n.LacksLoopTime)
 }
 
 // relieveStrainedLeaders moves the leaderships that suffer from the other work of their node.

@@ -125,10 +125,27 @@ func TestNewNodeFirstGetsTheMostTrafficPerByteAndLeadsIfItHasHeadroom(t *testing
 	c.reportGroups(1)
 	c.executePlan()
 	require.Zero(t, c.countLeaders(id))
+	c.assessNode(id, load.Assessment{HasHeadroom: true, LacksLoopTime: true})
+	c.executePlan()
+	require.Zero(t, c.countLeaders(id))
 	c.assessNode(id, load.Assessment{HasHeadroom: true})
 	c.executePlan()
 	require.Positive(t, c.countOpenMoves())
 	require.GreaterOrEqual(t, c.countLeaders(id), 20)
 	c.finishChanges()
 	require.InEpsilon(t, 150, c.copyCount, 0.05)
+}
+
+func TestRefillOfADenseClusterOpensMoreMovesOfSmallReplicas(t *testing.T) {
+	for sizeBytes, expectedFactor := range map[int64]int{1 << 20: smallMoveFactor, 32 << 20: 1} {
+		c := newTestCluster(t, 1, 6, 1)
+		c.createTopic(2*groupsPerLimit, 1)
+		for g := range c.view.Groups() {
+			c.loads[g.ID] = GroupLoad{SizeBytes: sizeBytes}
+		}
+		c.addNode("zone-0")
+		c.executePlan()
+		c.executePlan()
+		require.Equal(t, expectedFactor*2*c.limits.MaxIncomingMoves, c.countOpenMoves())
+	}
 }
