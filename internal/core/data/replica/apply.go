@@ -42,7 +42,10 @@ func (r *replica) applyEntries(entries []raft.Entry, effects *appliedEffects, no
 			r.sizeBytes = sizeBytes
 		}
 		r.appliedIndex = entry.Index
-		r.finishAppendedProposals(entry, result, effects, now)
+		if committed, exists := r.proposals.finishApplied(r.getResponder(), entry, result, now); exists {
+			committed.isPartition = r.assignment.Kind == statemachine.KindPartition
+			effects.commits = append(effects.commits, committed)
+		}
 	}
 	effects.entryCount += uint64(len(entries))
 	r.applySequence = r.host.stats.AppliedEntryCount + effects.entryCount
@@ -53,32 +56,19 @@ func (r *replica) applyEntries(entries []raft.Entry, effects *appliedEffects, no
 }
 
 // finish carries out the effects, and leaves e empty.
-func (e *appliedEffects) finish(h *Host, now time.Time) {
+func (e *appliedEffects) finish(c *completions, now time.Time) {
 	const prefetchDistance = 8
-	h.stats.AppliedEntryCount += e.entryCount
+	c.stats.AppliedEntryCount += e.entryCount
 	for index := range e.commits {
 		if ahead := index + prefetchDistance; ahead < len(e.commits) {
 			prefetch.Object(e.commits[ahead].request)
 			e.commits[ahead].grant.PrefetchFlow()
 		}
-		h.finishCommit(&e.commits[index], now)
+		c.finishCommit(&e.commits[index], now)
 	}
 	for _, r := range e.watchedReplicas {
 		r.published.notifyWatches()
 		r.watches.notifyAll()
 	}
 	e.entryCount, e.commits, e.watchedReplicas = 0, emptySlice(e.commits), emptySlice(e.watchedReplicas)
-}
-
-func (h *Host) finishCommit(finished *commit, now time.Time) {
-	if finished.isPartition {
-		if queueTime, serviceTime := h.admission.RecordCommit(&finished.grant, now); !finished.isBackground {
-			h.stats.AppendCount++
-			h.stats.AppendQueueTime += queueTime
-			h.stats.AppendServiceTime += serviceTime
-			h.latency.RecordAppend(finished.grant.GetSizeBytes(), serviceTime, now)
-		}
-	}
-	h.admission.Release(&finished.grant)
-	h.finishPart(finished.request)
 }

@@ -103,11 +103,11 @@ func (r *replica) cancelCatchUp() {
 	})
 }
 
-// runAfterCatchUpStops calls action once no canceled transfer writes to the directory.
+// runAfterStop calls action once no canceled transfer writes to the directory.
 // It replaces an action that still waits: a later generation or a deletion makes that obsolete.
-func (r *replica) runAfterCatchUpStops(action func()) {
-	if r.catchUp.isStopping {
-		r.catchUp.onStopped = action
+func (s *catchUpState) runAfterStop(action func()) {
+	if s.isStopping {
+		s.onStopped = action
 	} else {
 		action()
 	}

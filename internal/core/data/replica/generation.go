@@ -15,7 +15,7 @@ func (r *replica) enterGeneration(assignment Assignment, now time.Time) {
 	r.assignment.Origin = origin
 	r.freeze(now)
 	// A transfer may still write bytes of the previous generation where the machine will append.
-	r.runAfterCatchUpStops(func() {
+	r.catchUp.runAfterStop(func() {
 		if r.isClosed || r.host.isFrozen {
 			return
 		}

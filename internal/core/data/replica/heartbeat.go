@@ -141,7 +141,7 @@ func (h *Host) handleEarlyHeartbeat(from identity.NodeID, payload []byte) {
 
 func (h *Host) recordAnnouncements(p *peer, message *heartbeat) {
 	p.declinesLeadership, p.announcedHealth, p.stallReport = message.DeclinesLeadership, message.getHealth(), h.stalls.ReceiveReport(message.StallReport)
-	h.setPeerDiskLevel(p, message.DiskLevel)
+	h.disks.setPeerLevel(p, message.DiskLevel)
 }
 
 // HandleHeartbeat implements transport.Receiver.

@@ -110,9 +110,8 @@ type Host struct {
 	// distanceEpoch counts the times that a peer has become distant or near.
 	distanceEpoch uint64
 	// Invariant: peers has exactly the nodes that some replica lists in its peerIDs.
-	peers map[identity.NodeID]*peer
-	// fullPeerCount is the number of peers whose disk level is at least DiskFull.
-	fullPeerCount      int
+	peers              map[identity.NodeID]*peer
+	disks              diskLevels
 	announcedDiskLevel storage.DiskLevel
 	isRetired          func(identity.ReplicaID) bool
 	observers          []func(identity.GroupID)
@@ -124,8 +123,7 @@ type Host struct {
 	nextReconciliationAt time.Time
 	readyReplicas        []*replica
 	replayQueue          deque.Deque[*replica]
-	// callbacks run at the end of the iteration, when it is safe for them to call the Host.
-	callbacks []func()
+	completions          completions
 
 	timers       timerHeap
 	prober       *readProber
@@ -172,6 +170,8 @@ func NewHost(config Config) *Host {
 	if host.forker = config.Forker; host.forker == nil {
 		host.forker, _ = config.Loop.(sched.Forker)
 	}
+	host.completions = completions{admission: &host.admission, latency: &host.latency, stats: &host.stats}
+	host.disks = diskLevels{store: config.Store, peers: host.peers}
 	host.admission.SetBufferScale(config.BufferScale)
 	host.iteration = sched.NewTrigger(config.Loop, host.runIteration)
 	host.wakeUp = sched.NewAlarm(config.Loop, host.iteration.Schedule)
@@ -193,12 +193,12 @@ func (h *Host) Close() {
 	h.stalls.Close()
 	h.wakeUp.Set(time.Time{})
 	h.prober.close()
-	h.sharedProber.close(h.deferCallback)
+	h.sharedProber.close(h.completions.deferCallback)
 	for _, r := range h.sortedReplicas {
 		r.close()
 	}
 	h.replicaList, h.inbox = replicaList{}, inbox{}
-	h.runCallbacks()
+	h.completions.runCallbacks()
 }
 
 func (h *Host) runIteration() {
@@ -213,12 +213,12 @@ func (h *Host) runIteration() {
 	h.processInputs(now)
 	probeDeadline := h.prober.advance(now, hasStartedBatch) // a probe follows the entries in their frame
 	h.processReadyReplicas(now)                             // those whose reads need a round of their own
-	probeDeadline = sched.GetEarlier(probeDeadline, h.sharedProber.advance(now, hasStartedBatch, h.deferCallback))
+	probeDeadline = sched.GetEarlier(probeDeadline, h.sharedProber.advance(now, hasStartedBatch, h.completions.deferCallback))
 	h.wakeUp.Set(sched.GetEarlier(sched.GetEarlier(h.timers.getDeadline(), reconciliationDeadline), sched.GetEarlier(probeDeadline, h.admission.GetDeadline(now))))
 	h.announceDiskLevel()
 	h.config.Store.Flush() // first, so that the disk works during the writes to the sockets
 	h.config.Transport.Flush()
-	h.runCallbacks()
+	h.completions.runCallbacks()
 	h.tail.evictEntries(now, h.canFork)
 }
 
@@ -244,21 +244,6 @@ func (h *Host) processReadyReplicas(now time.Time) {
 		}
 	}
 	h.readyReplicas = h.readyReplicas[:0]
-}
-
-// deferCallback runs callback at the end of the current or next iteration.
-func (h *Host) deferCallback(callback func()) {
-	h.callbacks = append(h.callbacks, callback)
-}
-
-func (h *Host) runCallbacks() {
-	// A callback can defer another, which extends the list.
-	for index := 0; index < len(h.callbacks); index++ {
-		callback := h.callbacks[index]
-		h.callbacks[index] = nil
-		callback()
-	}
-	h.callbacks = h.callbacks[:0]
 }
 
 // ObserveTransfer is pacing.Meter.ObserveTransfer.

@@ -173,7 +173,7 @@ func (l *lane) merge(h *Host, now time.Time) {
 		h.tail.addSpan(span)
 	}
 	l.outboxes.send(h, &l.counts)
-	l.applied.finish(h, now)
+	l.applied.finish(&h.completions, now)
 	for _, r := range l.timedReplicas {
 		h.timers.schedule(r, r.timer.dueAt)
 	}

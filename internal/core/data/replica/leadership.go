@@ -92,7 +92,7 @@ func (r *replica) mustYield() bool {
 
 func (r *replica) isLeadershipMisplaced() bool {
 	return r.assignment.PreferredLeader != r.host.nodeID && !(ledPartition{r}).avoidsPreferredLeader() ||
-		r.mustYield() || r.isLocalDiskFull() || r.host.config.Health.GetLocalState() != health.Healthy
+		r.mustYield() || r.space.isLocalDiskFull() || r.host.config.Health.GetLocalState() != health.Healthy
 }
 
 // detectLeadershipLoss reports a leadership that has ended without a transfer to the health monitor.
@@ -200,7 +200,7 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 		diskLevel = p.diskLevel
 	}
 	rank := healthRankCount - 1 - int(r.host.getHealth(nodeID))
-	if diskLevel < r.getRefusalLevel() || !r.isDiskLimited() {
+	if diskLevel < r.space.getRefusalLevel() || !r.space.isDiskLimited() {
 		rank += healthRankCount
 	}
 	if rank *= 2; !r.host.config.IsInMaintenance(nodeID) {
@@ -215,7 +215,7 @@ func (r *replica) rankLeader(nodeID identity.NodeID) int {
 func (r *replica) canLead(follower raft.FollowerStatus) bool {
 	p := r.host.peers[follower.Member.NodeID]
 	return follower.IsVoter && r.canAdvanceMove(follower.Member) && p != nil && !p.declinesLeadership &&
-		!r.isWithholdingFrom(follower.Member.NodeID)
+		!r.space.isWithholdingFrom(follower.Member.NodeID)
 }
 
 // canAdvanceMove reports whether a transfer to member brings the group closer to a healthy leader that stays.

@@ -78,6 +78,7 @@ func (h *Host) openReplica(assignment Assignment, now time.Time) *replica {
 		IsNodeDown:               h.config.IsNodeDown,
 		IsConfigurationConfirmed: r.isConfigurationConfirmed,
 	}, stored.State, now)
+	r.space = spaceRules{levels: &h.disks, group: r.group, kind: assignment.Kind}
 	r.retention = retention.NewObserver(r.machine, r.group.GetCommitIndex())
 	h.tail.addEntries(r, stored.State.Entries, now)
 	if stored.State.CommitIndex > stored.State.Checkpoint.Position.Index {
@@ -173,6 +174,6 @@ func (r *replica) close() {
 // delete closes the replica and then removes its stored state.
 func (r *replica) delete() {
 	r.close()
-	r.runAfterCatchUpStops(r.storage.Delete)
+	r.catchUp.runAfterStop(r.storage.Delete)
 	r.notifyObservers()
 }

@@ -33,7 +33,7 @@ func (h *Host) AddObserver(observer func(identity.GroupID)) {
 }
 
 func (r *replica) notifyObservers() {
-	r.host.deferCallback(func() {
+	r.host.completions.deferCallback(func() {
 		for _, observer := range r.host.observers {
 			observer(r.assignment.GroupID)
 		}

@@ -41,7 +41,7 @@ type outboxSet struct {
 }
 
 func (s *outboxSet) addMessage(r *replica, message *raft.Message, counts *messageCounts) {
-	if r.isWithheld(message) {
+	if r.space.isWithheld(message) {
 		counts.droppedCount++
 		return
 	}

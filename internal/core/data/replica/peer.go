@@ -75,7 +75,7 @@ func (h *Host) detachPeer(nodeID identity.NodeID, r *replica) {
 	index, _ := slices.BinarySearch(p.groupIDs, r.assignment.GroupID)
 	p.groupIDs = slices.Delete(p.groupIDs, index, index+1)
 	if len(p.groupIDs) == 0 {
-		h.setPeerDiskLevel(p, storage.DiskNormal)
+		h.disks.setPeerLevel(p, storage.DiskNormal)
 		delete(h.peers, nodeID)
 		h.config.Transport.Release(nodeID)
 	}
@@ -212,7 +212,7 @@ func getMaxMessageDelay(message *raft.Message) time.Duration {
 // getOutbox returns nil if message must be dropped.
 func (r *replica) getOutbox(message *raft.Message) *codec.Gather {
 	switch links, to := r.host.config.Transport, message.To.NodeID; {
-	case r.isWithheld(message) || r.isUnwinnablePreVote(message):
+	case r.space.isWithheld(message) || r.isUnwinnablePreVote(message):
 		return nil
 	case r.assignment.Kind == statemachine.KindMetadata && links.HasBypass(to):
 		return links.GetUrgentOutbox(to)

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/prefetch"
+	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/admission"
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
@@ -103,15 +104,15 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 		proposal.Previous, proposal.request = nil, parent
 		switch r := h.replicas[proposal.GroupID]; {
 		case r == nil:
-			h.finishProposal(proposal, Leader{}, errcode.ErrNotLeader)
+			h.completions.failProposal(proposal, Leader{}, errcode.ErrNotLeader)
 		case !proposal.IgnoresDiskLimit && h.config.IsAppendSuspended(proposal.GroupID):
-			h.finishProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
+			h.completions.failProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
 		case previous == nil || previous.Err == nil:
 			r.holdProposal(proposal)
 		case errors.Is(previous.Err, errcode.ErrNotLeader), errors.Is(previous.Err, ErrDiskFull):
-			h.finishProposal(proposal, r.observed.leader, previous.Err)
+			h.completions.failProposal(proposal, r.observed.leader, previous.Err)
 		default:
-			h.finishProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
+			h.completions.failProposal(proposal, r.observed.leader, errcode.ErrUnavailable)
 		}
 	}
 }
@@ -119,7 +120,7 @@ func (h *Host) Propose(proposals []*Proposal, timeout time.Duration, done func()
 func (r *replica) holdProposal(proposal *Proposal) {
 	if r.observed.isServing {
 		if err := r.host.config.CheckCommand(r.machine, proposal.Command); err != nil {
-			r.host.finishProposal(proposal, r.observed.leader, err)
+			r.host.completions.failProposal(proposal, r.observed.leader, err)
 			return
 		}
 	}
@@ -136,20 +137,37 @@ func (r *replica) holdProposal(proposal *Proposal) {
 	r.host.admission.Enqueue(&r.proposals.flow, len(proposal.Command))
 }
 
-func (h *Host) finishProposal(proposal *Proposal, leader Leader, err error) {
-	if err != nil {
-		h.stats.FailedProposalCount++
+func (q *proposalQueue) failHeld(out responder, err error) {
+	for q.held.Len() > 0 {
+		out.failProposal(q.held.PopFront(), err)
 	}
-	proposal.Leader, proposal.Err = leader, err
-	h.admission.Release(&proposal.grant)
-	h.finishPart(proposal.request)
-	proposal.request = nil
 }
 
-func (r *replica) failProposals(queue *deque.Deque[*Proposal], err error) {
-	for queue.Len() > 0 {
-		r.host.finishProposal(queue.PopFront(), r.observed.leader, err)
+func (q *proposalQueue) failAppended(out responder, err error) {
+	for q.appended.Len() > 0 {
+		out.failProposal(q.appended.PopFront(), err)
 	}
+}
+
+// failExpired returns the earliest deadline that remains, or a time before it, or zero.
+func (q *proposalQueue) failExpired(out responder, now time.Time) (deadline time.Time) {
+	hasExpired := false
+	failDue := func(queue *deque.Deque[*Proposal], err error) {
+		for range queue.Len() {
+			if proposal := queue.Front(); sched.IsDue(proposal.request.deadline, now) {
+				out.failProposal(queue.PopFront(), err)
+				hasExpired = true
+			} else {
+				deadline = sched.GetEarlier(deadline, proposal.request.deadline)
+				queue.Rotate(1)
+			}
+		}
+	}
+	failDue(&q.appended, errcode.ErrUnknownOutcome)
+	if failDue(&q.held, errcode.ErrUnavailable); hasExpired {
+		q.failHeld(out, errcode.ErrUnavailable) // a held proposal must not overtake the retry of an expired one
+	}
+	return deadline
 }
 
 // getReservedBytes exempts the controller and the consumer groups from the limit that partitions share.
@@ -176,10 +194,10 @@ func (r *replica) PrepareProposal() (sizeBytes int, arrivedAt time.Time, exists 
 		r.updateDistance()
 	}
 	if held.Len() > 0 && r.canServe() {
-		if r.isOutOfSpace() {
-			r.refuseLimitedProposals(ErrDiskFull)
+		if r.space.isOutOfSpace(r.peerIDs) {
+			r.proposals.refuseLimited(r.getResponder(), ErrDiskFull)
 		} else if !r.isSteady && r.retention.HasUnappliedDeletion() {
-			r.refuseLimitedProposals(errcode.ErrUnavailable)
+			r.proposals.refuseLimited(r.getResponder(), errcode.ErrUnavailable)
 		}
 	}
 	if held.Len() == 0 || !r.canAppend() {
@@ -204,13 +222,14 @@ func (r *replica) AppendProposal(grant admission.Grant) {
 	r.addToReadyList()
 }
 
-func (r *replica) refuseLimitedProposals(err error) {
-	held := &r.proposals.held
+// refuseLimited fails the held proposals without IgnoresDiskLimit.
+func (q *proposalQueue) refuseLimited(out responder, err error) {
+	held := &q.held
 	for range held.Len() {
 		if proposal := held.PopFront(); proposal.IgnoresDiskLimit {
 			held.PushBack(proposal)
 		} else {
-			r.host.finishProposal(proposal, r.observed.leader, err)
+			out.failProposal(proposal, err)
 		}
 	}
 }
@@ -240,22 +259,23 @@ func (q *proposalQueue) takeDurableTime(index raft.Index, now time.Time) time.Ti
 	return now
 }
 
-// finishAppendedProposals finishes the proposals whose outcome the applied entry decides.
-func (r *replica) finishAppendedProposals(entry *raft.Entry, result statemachine.Result, effects *appliedEffects, now time.Time) {
-	queue := &r.proposals
-	if queue.appended.Len() == 0 {
-		return
+// finishApplied ends the proposals whose outcome the applied entry decides. It returns the proposal of entry, if any, for
+// completions.finishCommit, and uses out.completions only after a change of the term.
+func (q *proposalQueue) finishApplied(out responder, entry *raft.Entry, result statemachine.Result, now time.Time) (committed commit, exists bool) {
+	if q.appended.Len() == 0 {
+		return commit{}, false
 	}
-	switch first := queue.appended.Front(); {
+	switch first := q.appended.Front(); {
 	case first.position == raft.Position{Index: entry.Index, Term: entry.Term}:
-		first.Result = result
-		first.Times.DurableAt, first.Times.CommittedAt = queue.takeDurableTime(entry.Index, now), now
-		effects.commits = append(effects.commits, commit{first.grant, first.request, r.assignment.Kind == statemachine.KindPartition, result.IsBackground})
-		first.Leader, first.Err, first.grant, first.request = r.observed.leader, nil, admission.Grant{}, nil
-		queue.appended.PopFront()
+		committed, first.Result = commit{grant: first.grant, request: first.request, isBackground: result.IsBackground}, result
+		first.Times.DurableAt, first.Times.CommittedAt = q.takeDurableTime(entry.Index, now), now
+		first.Leader, first.Err, first.grant, first.request = out.leader, nil, admission.Grant{}, nil
+		q.appended.PopFront()
+		return committed, true
 	case first.position.Term < entry.Term:
 		// Terms never decrease along a log, so no entry of an earlier term can follow.
-		r.failProposals(&queue.appended, errcode.ErrNotLeader)
-		r.failProposals(&queue.held, errcode.ErrNotLeader)
+		q.failAppended(out, errcode.ErrNotLeader)
+		q.failHeld(out, errcode.ErrNotLeader)
 	}
+	return commit{}, false
 }

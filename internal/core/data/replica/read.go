@@ -132,7 +132,7 @@ func (h *Host) queueRead(read *Read, parent *request) {
 	r := h.replicas[read.GroupID]
 	if r == nil {
 		*read = Read{GroupID: read.GroupID, Err: errcode.ErrNotLeader}
-		h.finishPart(parent)
+		h.completions.finishPart(parent)
 		return
 	}
 	r.reads.waiters.PushBack(readWaiter{read: read, request: parent})
@@ -140,44 +140,26 @@ func (h *Host) queueRead(read *Read, parent *request) {
 	r.markReady()
 }
 
-// startReadRound gives a round to the waiters that have none.
-func (r *replica) startReadRound(now time.Time) {
-	queue := &r.reads
-	if queue.waiters.Len() == 0 || queue.waiters.Back().round != 0 {
-		return
+// startRound gives a round of group to the waiters that have none, and reports whether it has started one.
+func (q *readQueue) startRound(group *raft.Group, now time.Time) bool {
+	if q.waiters.Len() == 0 || q.waiters.Back().round != 0 {
+		return false
 	}
-	round, isStarted := r.group.StartRead(now)
-	if !isStarted {
-		return
+	round, isStarted := group.StartRead(now)
+	for index := q.waiters.Len() - 1; isStarted && index >= 0 && q.waiters.At(index).round == 0; index-- {
+		q.setRound(index, round)
 	}
-	r.host.stats.ReadRoundCount++
-	for index := queue.waiters.Len() - 1; index >= 0 && queue.waiters.At(index).round == 0; index-- {
-		queue.setRound(index, round)
+	return isStarted
+}
+
+func (q *readQueue) finishConfirmed(out responder, confirmedRound uint64, outcome Read) {
+	for q.waiters.Len() > 0 && q.waiters.Front().round != 0 && q.waiters.Front().round <= confirmedRound {
+		out.finishRead(q.waiters.PopFront(), outcome)
 	}
 }
 
-func (r *replica) finishConfirmedReads(confirmedRound uint64) {
-	for waiters := &r.reads.waiters; waiters.Len() > 0; {
-		if round := waiters.Front().round; round == 0 || round > confirmedRound {
-			return
-		}
-		r.finishFirstRead(Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
+func (q *readQueue) failAll(out responder, err error) {
+	for q.waiters.Len() > 0 {
+		out.finishRead(q.waiters.PopFront(), Read{Err: err})
 	}
-}
-
-func (r *replica) failReads(err error) {
-	for r.reads.waiters.Len() > 0 {
-		r.finishFirstRead(Read{Err: err})
-	}
-}
-
-func (r *replica) finishFirstRead(outcome Read) {
-	r.finishRead(r.reads.waiters.PopFront(), outcome)
-}
-
-func (r *replica) finishRead(waiter readWaiter, outcome Read) {
-	outcome.GroupID, outcome.Leader = r.assignment.GroupID, r.observed.leader
-	outcome.IsProbed = outcome.Err == nil && waiter.round == 0
-	*waiter.read = outcome
-	r.host.finishPart(waiter.request)
 }

@@ -316,7 +316,7 @@ func (p *readProber) finishDecidedReads(pending *pendingReads, now time.Time) {
 		r := p.host.replicas[read.GroupID]
 		if r != nil && (pending.round <= r.reads.confirmedProbeRound || r.group.HasReadQuorum(hasConfirmed)) {
 			r.reads.confirmedProbeRound = max(r.reads.confirmedProbeRound, pending.round)
-			r.finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
+			r.getResponder().finishRead(readWaiter{read: read, request: pending.request}, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
 			continue
 		}
 		if r != nil && r.observed.isServing && now.Before(r.getReadDeadline(pending.request, now)) {

@@ -35,6 +35,8 @@ type replica struct {
 	// The admission of a proposal to a steady replica also uses these fields.
 	machine   statemachine.Machine
 	proposals proposalQueue
+	space     spaceRules
+	peerIDs   []identity.NodeID
 	// requestDeadline is at or before the deadline of every proposal and read.
 	requestDeadline time.Time
 	timer           timer
@@ -60,7 +62,6 @@ type replica struct {
 	leadership leadershipTimes
 	assignment Assignment
 
-	peerIDs []identity.NodeID
 	// holdDeadline is when requests stop waiting for the group to have a serving
 	// leader. It is zero while this replica serves or knows who does.
 	holdDeadline       time.Time
@@ -100,7 +101,9 @@ func (r *replica) process(now time.Time) {
 	r.isSteady = false
 	r.takeInputs(now)
 	r.transferMisplacedLeadership(now)
-	r.startReadRound(now)
+	if r.reads.startRound(r.group, now) {
+		r.host.stats.ReadRoundCount++
+	}
 	r.handleOutput(now, nil)
 	if r.isFollowingLeader() && r.catchUp.transfer == nil && !r.catchUp.isStopping {
 		r.retention.ObserveFollower(r.group, r.appliedIndex, now)
@@ -142,10 +145,10 @@ func (r *replica) handleOutput(now time.Time, machineState []byte) {
 	}
 	if len(output.Committed) > 0 {
 		r.applyEntries(output.Committed, &host.applied, now)
-		host.applied.finish(host, now)
+		host.applied.finish(&host.completions, now)
 	}
 	r.observeGroup(now)
-	r.finishConfirmedReads(output.ConfirmedReadRound)
+	r.reads.finishConfirmed(r.getResponder(), output.ConfirmedReadRound, Read{Machine: r.machine, AppliedIndex: r.appliedIndex})
 	r.updateCatchUp(output.CatchUp)
 }
 

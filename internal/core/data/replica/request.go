@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/raft"
@@ -33,18 +31,13 @@ type request struct {
 func (h *Host) newRequest(partCount int, timeout time.Duration, done func()) *request {
 	h.iteration.Schedule()
 	if partCount == 0 {
-		h.deferCallback(done)
+		h.completions.deferCallback(done)
 	}
 	now := h.config.Loop.Now()
 	return &request{pendingCount: partCount, startTime: now, deadline: now.Add(timeout), done: done}
 }
 
-func (h *Host) finishPart(parent *request) {
-	parent.pendingCount--
-	if parent.pendingCount == 0 {
-		h.deferCallback(parent.done)
-	}
-}
+func (r *replica) getResponder() responder { return responder{&r.host.completions, r.observed.leader} }
 
 func (r *replica) hasRequests() bool {
 	return r.proposals.countPending()+r.reads.waiters.Len() > 0
@@ -83,8 +76,8 @@ func (r *replica) refuseUnservableRequests(now time.Time) {
 	case sched.IsDue(r.holdDeadline, now):
 		r.abandonRequests(errcode.ErrNotLeader)
 	case r.isFollowingLeader():
-		r.failProposals(&r.proposals.held, errcode.ErrNotLeader)
-		r.failReads(errcode.ErrNotLeader)
+		r.proposals.failHeld(r.getResponder(), errcode.ErrNotLeader)
+		r.reads.failAll(r.getResponder(), errcode.ErrNotLeader)
 	}
 	if sched.IsDue(r.requestDeadline, now) {
 		r.failExpiredRequests(now)
@@ -97,31 +90,13 @@ func (r *replica) failExpiredRequests(now time.Time) {
 	r.requestDeadline = time.Time{}
 	for range r.reads.waiters.Len() {
 		if deadline := r.getReadDeadline(r.reads.waiters.Front().request, now); sched.IsDue(deadline, now) {
-			r.finishFirstRead(Read{Err: errcode.ErrUnavailable})
+			r.getResponder().finishRead(r.reads.waiters.PopFront(), Read{Err: errcode.ErrUnavailable})
 		} else {
 			r.requestDeadline = sched.GetEarlier(r.requestDeadline, deadline)
 			r.reads.waiters.Rotate(1)
 		}
 	}
-	expiredCount := r.failExpiredProposals(&r.proposals.appended, errcode.ErrUnknownOutcome, now) +
-		r.failExpiredProposals(&r.proposals.held, errcode.ErrUnavailable, now)
-	if expiredCount > 0 {
-		// A held proposal must not overtake the retry of an expired one.
-		r.failProposals(&r.proposals.held, errcode.ErrUnavailable)
-	}
-}
-
-func (r *replica) failExpiredProposals(queue *deque.Deque[*Proposal], err error, now time.Time) (expiredCount int) {
-	for range queue.Len() {
-		if proposal := queue.Front(); sched.IsDue(proposal.request.deadline, now) {
-			r.host.finishProposal(queue.PopFront(), r.observed.leader, err)
-			expiredCount++
-		} else {
-			r.trackDeadline(proposal.request)
-			queue.Rotate(1)
-		}
-	}
-	return expiredCount
+	r.requestDeadline = sched.GetEarlier(r.requestDeadline, r.proposals.failExpired(r.getResponder(), now))
 }
 
 func (r *replica) trackDeadline(pending *request) {
@@ -131,7 +106,7 @@ func (r *replica) trackDeadline(pending *request) {
 // abandonRequests fails every request: with err if it had no effect, and with
 // ErrUnknownOutcome if it is in the log.
 func (r *replica) abandonRequests(err error) {
-	r.failProposals(&r.proposals.appended, errcode.ErrUnknownOutcome)
-	r.failProposals(&r.proposals.held, err)
-	r.failReads(err)
+	r.proposals.failAppended(r.getResponder(), errcode.ErrUnknownOutcome)
+	r.proposals.failHeld(r.getResponder(), err)
+	r.reads.failAll(r.getResponder(), err)
 }

@@ -30,24 +30,32 @@ func (h *Host) GetDiskLevel(nodeID identity.NodeID) storage.DiskLevel {
 	if nodeID == h.nodeID {
 		return h.config.Store.GetDiskLevel()
 	}
-	return h.getPeerDiskLevel(nodeID)
+	return h.disks.getPeerLevel(nodeID)
 }
 
-func (h *Host) getPeerDiskLevel(nodeID identity.NodeID) storage.DiskLevel {
-	if h.fullPeerCount > 0 {
-		if p := h.peers[nodeID]; p != nil {
+// diskLevels has the levels of this node and its peers.
+type diskLevels struct {
+	store *storage.Store
+	peers map[identity.NodeID]*peer
+	// fullPeerCount is the number of peers whose level is at least DiskFull.
+	fullPeerCount int
+}
+
+func (d *diskLevels) getPeerLevel(nodeID identity.NodeID) storage.DiskLevel {
+	if d.fullPeerCount > 0 {
+		if p := d.peers[nodeID]; p != nil {
 			return p.diskLevel
 		}
 	}
 	return storage.DiskNormal
 }
 
-func (h *Host) setPeerDiskLevel(p *peer, level storage.DiskLevel) {
+func (d *diskLevels) setPeerLevel(p *peer, level storage.DiskLevel) {
 	if p.diskLevel >= storage.DiskFull {
-		h.fullPeerCount--
+		d.fullPeerCount--
 	}
 	if p.diskLevel = level; level >= storage.DiskFull {
-		h.fullPeerCount++
+		d.fullPeerCount++
 	}
 }
 
@@ -94,40 +102,47 @@ func (h *Host) reserveDiskSpace(entries []raft.Entry) bool {
 	return true
 }
 
-func (r *replica) isDiskLimited() bool { return r.assignment.Kind != statemachine.KindMetadata }
+// spaceRules applies the two rules to one group.
+type spaceRules struct {
+	levels *diskLevels
+	group  *raft.Group
+	kind   statemachine.Kind
+}
+
+func (s spaceRules) isDiskLimited() bool { return s.kind != statemachine.KindMetadata }
 
 // getRefusalLevel returns the level at which rule 1 applies.
-func (r *replica) getRefusalLevel() storage.DiskLevel {
-	if r.assignment.Kind == statemachine.KindCoordinator {
+func (s spaceRules) getRefusalLevel() storage.DiskLevel {
+	if s.kind == statemachine.KindCoordinator {
 		return storage.DiskExhausted
 	}
 	return storage.DiskFull
 }
 
 // isLocalDiskFull reports whether this node's disk keeps the replica from taking commands.
-func (r *replica) isLocalDiskFull() bool {
-	return r.host.config.Store.GetDiskLevel() >= r.getRefusalLevel() && r.isDiskLimited()
+func (s spaceRules) isLocalDiskFull() bool {
+	return s.levels.store.GetDiskLevel() >= s.getRefusalLevel() && s.isDiskLimited()
 }
 
 // isOutOfSpace applies rule 1.
-func (r *replica) isOutOfSpace() bool {
-	isFull := func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) >= r.getRefusalLevel() }
-	return r.isLocalDiskFull() ||
-		r.host.fullPeerCount > 0 && r.isDiskLimited() && slices.ContainsFunc(r.peerIDs, isFull) && !r.hasQuorumBelow(r.getRefusalLevel())
+func (s spaceRules) isOutOfSpace(peerIDs []identity.NodeID) bool {
+	isFull := func(nodeID identity.NodeID) bool { return s.levels.getPeerLevel(nodeID) >= s.getRefusalLevel() }
+	return s.isLocalDiskFull() ||
+		s.levels.fullPeerCount > 0 && s.isDiskLimited() && slices.ContainsFunc(peerIDs, isFull) && !s.hasQuorumBelow(s.getRefusalLevel())
 }
 
 // isWithholdingFrom applies rule 2.
-func (r *replica) isWithholdingFrom(nodeID identity.NodeID) bool {
-	return r.host.getPeerDiskLevel(nodeID) >= storage.DiskExhausted && r.isDiskLimited() && r.hasQuorumBelow(storage.DiskExhausted)
+func (s spaceRules) isWithholdingFrom(nodeID identity.NodeID) bool {
+	return s.levels.getPeerLevel(nodeID) >= storage.DiskExhausted && s.isDiskLimited() && s.hasQuorumBelow(storage.DiskExhausted)
 }
 
 // isWithheld reports whether rule 2 drops message. Raft repeats it with backoff, like any lost one.
-func (r *replica) isWithheld(message *raft.Message) bool {
+func (s spaceRules) isWithheld(message *raft.Message) bool {
 	isCommand := func(entry raft.Entry) bool { return entry.Kind == raft.EntryCommand }
-	return r.isWithholdingFrom(message.To.NodeID) && slices.ContainsFunc(message.Entries, isCommand)
+	return s.isWithholdingFrom(message.To.NodeID) && slices.ContainsFunc(message.Entries, isCommand)
 }
 
 // hasQuorumBelow reports whether the leader can commit with the healthy followers whose disks are below level.
-func (r *replica) hasQuorumBelow(level storage.DiskLevel) bool {
-	return r.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool { return r.host.getPeerDiskLevel(nodeID) < level })
+func (s spaceRules) hasQuorumBelow(level storage.DiskLevel) bool {
+	return s.group.HasHealthyQuorum(func(nodeID identity.NodeID) bool { return s.levels.getPeerLevel(nodeID) < level })
 }

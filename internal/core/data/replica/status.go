@@ -138,7 +138,7 @@ func (r *replica) getStatus() Status {
 		ApplySequence:             r.applySequence,
 		HealthyVoterCount:         r.observed.healthyVoterCount,
 		IsPreferredLeaderDegraded: r.isPreferredLeaderDegraded(),
-		IsOutOfSpace:              r.isLeader() && r.isOutOfSpace(),
+		IsOutOfSpace:              r.isLeader() && r.space.isOutOfSpace(r.peerIDs),
 		IsRetentionPaused:         r.tasks.isRetentionPaused(),
 		SizeBytes:                 r.sizeBytes,
 		AppliedBytes:              r.appliedBytes,

@@ -174,7 +174,7 @@ func (r *replica) compactLog() (addedBytes int64) {
 	index := min(r.log.evictedIndex, r.appliedIndex)
 	if index > r.log.compactedIndex && r.host.tail.logBytes <= maxPinnedLogFactor*r.host.tail.maxBytes {
 		for follower := range r.group.Followers() {
-			if nodeID := follower.Member.NodeID; follower.MatchIndex < index && r.host.isReachable(nodeID) && !r.isWithholdingFrom(nodeID) {
+			if nodeID := follower.Member.NodeID; follower.MatchIndex < index && r.host.isReachable(nodeID) && !r.space.isWithholdingFrom(nodeID) {
 				index = follower.MatchIndex
 			}
 		}

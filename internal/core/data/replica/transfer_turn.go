@@ -28,7 +28,7 @@ type pacedTransfer struct{ *replica }
 func (t pacedTransfer) isUrgent() bool {
 	self := identity.Member{ReplicaID: t.assignment.ReplicaID, NodeID: t.host.nodeID}
 	hasFault := t.host.config.Health.GetLocalState() != health.Healthy && !t.isNodeSlow()
-	return hasFault || !ledPartition(t).followsStalls() || t.host.declinesLeadership() || t.isLocalDiskFull() ||
+	return hasFault || !ledPartition(t).followsStalls() || t.host.declinesLeadership() || t.space.isLocalDiskFull() ||
 		!slices.Contains(t.observed.configuration.Voters, self)
 }
 
