@@ -78,7 +78,7 @@ func parseACLs(documents []ACL) (rules []acl.Rule, err error) {
 	return rules, nil
 }
 
-func (s *server) listACLs(request *http.Request) (ACLList, error) {
+func (s *accessService) listACLs(request *http.Request) (ACLList, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return ACLList{}, err
@@ -86,7 +86,7 @@ func (s *server) listACLs(request *http.Request) (ACLList, error) {
 	return DescribeACLs(view.GetACLs().ListRules()), nil
 }
 
-func (s *server) changeACLs(request *http.Request) (struct{}, error) {
+func (s *accessService) changeACLs(request *http.Request) (struct{}, error) {
 	if s.Authenticator == nil {
 		return struct{}{}, errNotSecured
 	}

@@ -23,7 +23,7 @@ type CleanupSettings struct {
 }
 
 // parseCleanupChange returns an alteration that has only the fields of settings. The controller validates their values.
-func (s *server) parseCleanupChange(ctx context.Context, settings CleanupSettings) (alteration metadata.AlterTopic, err error) {
+func (s *topicService) parseCleanupChange(ctx context.Context, settings CleanupSettings) (alteration metadata.AlterTopic, err error) {
 	if settings == (CleanupSettings{}) {
 		return alteration, nil
 	}

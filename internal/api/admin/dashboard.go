@@ -31,7 +31,7 @@ type DashboardOverview struct {
 	Loads          []telemetry.NodeLoad `json:"loads,omitempty"`
 }
 
-func serveDocument[Content any](s *server, collect func(context.Context) (Content, error)) http.HandlerFunc {
+func serveDocument[Content any](s *backend, collect func(context.Context) (Content, error)) http.HandlerFunc {
 	document := &dashboard.Document[Content]{Collect: collect, CountNodes: s.countNodes, Now: s.Core.Clock.Now}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if err := document.WriteResponse(writer, request); err != nil {
@@ -40,7 +40,7 @@ func serveDocument[Content any](s *server, collect func(context.Context) (Conten
 	}
 }
 
-func (s *server) countNodes() int {
+func (s *backend) countNodes() int {
 	if view := s.Core.Agent.GetView(); view != nil {
 		return view.CountNodes()
 	}
@@ -66,7 +66,7 @@ func getConfirmedCluster(ctx context.Context, getCluster func(context.Context) (
 	return confirmOutage(ctx, getCluster, func(cluster Cluster) bool { return cluster.ControllerLeader == "" })
 }
 
-func (s *server) collectOverview(ctx context.Context) (DashboardOverview, error) {
+func (s *dashboardService) collectOverview(ctx context.Context) (DashboardOverview, error) {
 	cluster, err := getConfirmedCluster(ctx, func(ctx context.Context) (Cluster, error) {
 		return s.getCluster(new(http.Request).WithContext(ctx))
 	})
@@ -84,6 +84,6 @@ func (s *server) collectOverview(ctx context.Context) (DashboardOverview, error)
 	return overview, nil
 }
 
-func (s *server) collectMoves(ctx context.Context) (MoveList, error) {
-	return s.listMoves(new(http.Request).WithContext(ctx))
+func (s *dashboardService) collectMoves(ctx context.Context) (MoveList, error) {
+	return s.nodes.listMoves(new(http.Request).WithContext(ctx))
 }

@@ -44,16 +44,16 @@ type lagSurvey struct {
 }
 
 // newConsumersCollector returns the Collect function of a dashboard.Document, whose calls never overlap.
-func (s *server) newConsumersCollector() func(context.Context) (DashboardConsumers, error) {
-	survey := lagSurvey{loadGroup: s.loadConsumerGroup, measureLags: s.measureLags, now: time.Now}
+func (s *dashboardService) newConsumersCollector() func(context.Context) (DashboardConsumers, error) {
+	survey := lagSurvey{loadGroup: s.coordinators.loadConsumerGroup, measureLags: s.coordinators.measureLags, now: time.Now}
 	return func(ctx context.Context) (DashboardConsumers, error) {
-		list, err := s.listConsumerGroups(new(http.Request).WithContext(ctx))
+		list, err := s.coordinators.listConsumerGroups(new(http.Request).WithContext(ctx))
 		if err != nil {
 			return DashboardConsumers{}, err
 		}
 		content, err := survey.measureGroups(ctx, list.ConsumerGroups)
 		if err == nil {
-			content.Transactions, err = s.listOldestTransactions(ctx)
+			content.Transactions, err = s.coordinators.listOldestTransactions(ctx)
 		}
 		return content, err
 	}

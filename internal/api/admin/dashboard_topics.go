@@ -37,7 +37,7 @@ type DashboardNode struct {
 	IsLive bool   `json:"live"`
 }
 
-func (s *server) newTopicsCollector() func(context.Context) (DashboardTopics, error) {
+func (s *dashboardService) newTopicsCollector() func(context.Context) (DashboardTopics, error) {
 	return confirmDownNodes(s.collectTopics)
 }
 
@@ -59,7 +59,7 @@ func confirmDownNodes(collect func(context.Context) (DashboardTopics, error)) fu
 	}
 }
 
-func (s *server) collectTopics(context.Context) (DashboardTopics, error) {
+func (s *dashboardService) collectTopics(context.Context) (DashboardTopics, error) {
 	view := s.Core.Agent.GetView()
 	if view == nil {
 		return DashboardTopics{}, fmt.Errorf("node %q has no cluster metadata: %w", s.Name, errcode.ErrUnavailable)

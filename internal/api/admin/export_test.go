@@ -10,7 +10,7 @@ import (
 // ListRouteRoles returns the role that each pattern requires.
 func ListRouteRoles() map[string]account.Role {
 	roles := map[string]account.Role{}
-	for required, handlers := range (&server{Config: Config{Core: &core.Core{}, Metrics: http.NotFoundHandler()}}).listRoutes() {
+	for required, handlers := range (&server{backend: &backend{Config{Core: &core.Core{}, Metrics: http.NotFoundHandler()}}}).listRoutes() {
 		for pattern := range handlers {
 			if roles[pattern] = account.RoleNone; required != (requirement{}) {
 				roles[pattern] = required[0].GetMinRole()

@@ -31,7 +31,7 @@ type LagMeter struct {
 
 // NewLagMeter requires that components has started.
 func NewLagMeter(loop sched.Queue, components *core.Core) *LagMeter {
-	return &LagMeter{survey: (&server{Config: Config{Loop: loop, Core: components}}).newConsumersCollector()}
+	return &LagMeter{survey: newDashboardService(&backend{Config{Loop: loop, Core: components}}).newConsumersCollector()}
 }
 
 // GetLags returns the unread records by group, which the caller must not modify. If ctx ends before

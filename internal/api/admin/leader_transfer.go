@@ -88,7 +88,7 @@ func (c Cluster) listEligibleLeaders(isVoter func(identity.NodeID) bool) []Node 
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return !node.IsLive || node.State != NodeActive || !isVoter(node.NodeID) })
 }
 
-func (s *server) transferLeader(request *http.Request) (TransferLeaderResult, error) {
+func (s *topicService) transferLeader(request *http.Request) (TransferLeaderResult, error) {
 	var noResult TransferLeaderResult
 	body, err := decodeBody[TransferLeaderRequest](request)
 	if err != nil {
@@ -117,7 +117,7 @@ func (s *server) transferLeader(request *http.Request) (TransferLeaderResult, er
 	}, err
 }
 
-func (s *server) checkEligibleLeader(request *http.Request, group metadata.Group, leader NodeSelector) error {
+func (s *topicService) checkEligibleLeader(request *http.Request, group metadata.Group, leader NodeSelector) error {
 	cluster, err := s.getCluster(request)
 	if err != nil {
 		return err

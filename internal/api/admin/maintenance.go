@@ -114,7 +114,7 @@ func (c *Client) WaitUntilLeaderless(ctx context.Context, nodeID identity.NodeID
 	})
 }
 
-func (s *server) startMaintenance(request *http.Request) (NodeResult, error) {
+func (s *nodeService) startMaintenance(request *http.Request) (NodeResult, error) {
 	body, err := decodeBody[MaintenanceRequest](request)
 	if err != nil {
 		return NodeResult{}, err
@@ -131,13 +131,13 @@ func (s *server) startMaintenance(request *http.Request) (NodeResult, error) {
 	})
 }
 
-func (s *server) endMaintenance(request *http.Request) (NodeResult, error) {
+func (s *nodeService) endMaintenance(request *http.Request) (NodeResult, error) {
 	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
 		return controller.Request{EndMaintenance: &controller.EndMaintenance{NodeID: nodeID}}
 	})
 }
 
-func (s *server) checkStop(request *http.Request) (StopCheck, error) {
+func (s *nodeService) checkStop(request *http.Request) (StopCheck, error) {
 	nodes, err := s.selectQueriedNodes(request)
 	if err != nil {
 		return StopCheck{}, err

@@ -48,12 +48,12 @@ func (c *Client) PreviewDrain(ctx context.Context, selector NodeSelector) (Drain
 	return preview, err
 }
 
-func (s *server) listMoves(request *http.Request) (MoveList, error) {
+func (s *nodeService) listMoves(request *http.Request) (MoveList, error) {
 	moves, err := sched.Await(request.Context(), s.Loop, s.Core.Agent.ListMoves)
 	return describeMoves(moves), err
 }
 
-func (s *server) previewDrain(request *http.Request) (DrainPreview, error) {
+func (s *nodeService) previewDrain(request *http.Request) (DrainPreview, error) {
 	nodes, err := s.selectQueriedNodes(request)
 	if err != nil {
 		return DrainPreview{}, err

@@ -84,7 +84,7 @@ func PairNodeSelectors(names []string, nodeIDs []identity.NodeID) ([]NodeSelecto
 }
 
 // selectQueriedNodes returns at least one node.
-func (s *server) selectQueriedNodes(request *http.Request) ([]NodeResult, error) {
+func (s *nodeService) selectQueriedNodes(request *http.Request) ([]NodeResult, error) {
 	selectors, err := parseNodeQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, err

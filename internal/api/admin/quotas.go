@@ -62,7 +62,7 @@ func (e QuotaEntity) Parse() (quota.Entity, error) {
 	return entity, entity.Validate()
 }
 
-func (s *server) listQuotas(request *http.Request) (QuotaList, error) {
+func (s *accessService) listQuotas(request *http.Request) (QuotaList, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return QuotaList{}, err
@@ -78,7 +78,7 @@ func (s *server) listQuotas(request *http.Request) (QuotaList, error) {
 	return list, nil
 }
 
-func (s *server) changeQuotas(request *http.Request) (struct{}, error) {
+func (s *accessService) changeQuotas(request *http.Request) (struct{}, error) {
 	body, err := decodeBody[QuotaList](request)
 	if err != nil {
 		return struct{}{}, err

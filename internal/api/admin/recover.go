@@ -34,7 +34,7 @@ type WaitingGroup struct {
 	TrustedNodes []NodeSelector `json:"trusted_nodes"`
 }
 
-func (s *server) trustDisks(request *http.Request) (TrustDiskResult, error) {
+func (s *clusterService) trustDisks(request *http.Request) (TrustDiskResult, error) {
 	body, err := decodeBody[TrustDiskRequest](request)
 	if err != nil {
 		return TrustDiskResult{}, err
@@ -48,7 +48,7 @@ func (s *server) trustDisks(request *http.Request) (TrustDiskResult, error) {
 		return result, nil
 	}
 	s.getRequestLogger(request).Warn("an operator requested trust in unproven disks", "group_count", len(plan.Groups))
-	return commitChange(s, request, func(_ func() bool, done func(TrustDiskResult, error)) {
+	return commitChange(s.backend, request, func(_ func() bool, done func(TrustDiskResult, error)) {
 		s.Core.Recovery.ApplyTrust(plan, func(err error) { done(result, err) })
 	})
 }

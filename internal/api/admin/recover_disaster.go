@@ -61,7 +61,7 @@ type RecoveryRequest struct {
 	AreLostNodesOff bool `json:"lost_nodes_are_off,omitempty"`
 }
 
-func (s *server) planRecovery(request *http.Request) (RecoveryPlan, error) {
+func (s *clusterService) planRecovery(request *http.Request) (RecoveryPlan, error) {
 	plan, err := sched.Await(request.Context(), s.Loop, s.Core.Recovery.PlanDisaster)
 	if err != nil {
 		return RecoveryPlan{}, err
@@ -79,7 +79,7 @@ func (s *server) planRecovery(request *http.Request) (RecoveryPlan, error) {
 	return described, nil
 }
 
-func (s *server) applyRecovery(request *http.Request) (struct{}, error) {
+func (s *clusterService) applyRecovery(request *http.Request) (struct{}, error) {
 	body, err := decodeBody[RecoveryRequest](request)
 	if err != nil {
 		return struct{}{}, err
@@ -88,7 +88,7 @@ func (s *server) applyRecovery(request *http.Request) (struct{}, error) {
 		return struct{}{}, fmt.Errorf("%w: a recovery can lose acknowledged records, so accept_data_loss must be true", errcode.ErrInvalidArgument)
 	}
 	s.getRequestLogger(request).Warn("an operator requested a disaster recovery", "lost_node_ids", body.LostNodeIDs, "lost_nodes_are_off", body.AreLostNodesOff)
-	return commitChange(s, request, func(isAbandoned func() bool, done func(struct{}, error)) {
+	return commitChange(s.backend, request, func(isAbandoned func() bool, done func(struct{}, error)) {
 		s.Core.Recovery.ApplyDisasterForClient(body.LostNodeIDs, body.AreLostNodesOff, isAbandoned, func(err error) { done(struct{}{}, err) })
 	})
 }

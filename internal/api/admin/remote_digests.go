@@ -40,7 +40,7 @@ type DigestVerification struct {
 	Next *DigestRequest `json:"next,omitempty"`
 }
 
-func (s *server) verifyDigests(request *http.Request) (DigestVerification, error) {
+func (s *topicService) verifyDigests(request *http.Request) (DigestVerification, error) {
 	body, err := decodeBody[DigestRequest](request)
 	if err != nil {
 		return DigestVerification{}, err

@@ -96,7 +96,7 @@ type RemoteTopicSettings struct {
 	LocalRetentionBytes  *int64 `json:"local_retention_bytes,omitempty"`
 }
 
-func (s *server) parseRemoteChange(ctx context.Context, settings RemoteTopicSettings) (metadata.RemoteChange, error) {
+func (s *topicService) parseRemoteChange(ctx context.Context, settings RemoteTopicSettings) (metadata.RemoteChange, error) {
 	var err error
 	convertLimit := func(name string, limit *int64) *int64 {
 		if limit == nil {
@@ -157,11 +157,11 @@ func (c *Client) ClearRemoteOwners(ctx context.Context) (cleared ClearedOwners, 
 	return cleared, err
 }
 
-func (s *server) getRemoteStorage(request *http.Request) (RemoteStorage, error) {
+func (s *clusterService) getRemoteStorage(request *http.Request) (RemoteStorage, error) {
 	return s.collectRemoteStorage(request.Context())
 }
 
-func (s *server) collectRemoteStorage(ctx context.Context) (RemoteStorage, error) {
+func (s *clusterService) collectRemoteStorage(ctx context.Context) (RemoteStorage, error) {
 	status, err := sched.Await(ctx, s.Loop, s.Core.RemoteAdmin.GetStatus)
 	if err != nil {
 		return RemoteStorage{}, err
@@ -216,7 +216,7 @@ func describeRemoteStore(view *metadata.View) RemoteStore {
 	}
 }
 
-func (s *server) setRemoteStore(request *http.Request) (RemoteStore, error) {
+func (s *clusterService) setRemoteStore(request *http.Request) (RemoteStore, error) {
 	body, err := decodeBody[RemoteStoreChange](request)
 	if err != nil {
 		return RemoteStore{}, err
@@ -233,7 +233,7 @@ func (s *server) setRemoteStore(request *http.Request) (RemoteStore, error) {
 		}
 		change.DeletionDelay = new(time.Duration(*millis) * time.Millisecond)
 	}
-	view, err := commitChange(s, request, func(isAbandoned func() bool, done func(*metadata.View, error)) {
+	view, err := commitChange(s.backend, request, func(isAbandoned func() bool, done func(*metadata.View, error)) {
 		change.IsAbandoned = isAbandoned
 		s.Core.RemoteAdmin.SetStore(change, done)
 	})
@@ -245,7 +245,7 @@ func (s *server) setRemoteStore(request *http.Request) (RemoteStore, error) {
 	return store, nil
 }
 
-func (s *server) verifyRemoteStorage(request *http.Request) (RemoteVerification, error) {
+func (s *clusterService) verifyRemoteStorage(request *http.Request) (RemoteVerification, error) {
 	comparison, err := sched.Await(request.Context(), s.Loop, s.Core.RemoteAdmin.CompareListings)
 	if err != nil {
 		return RemoteVerification{}, err
@@ -253,7 +253,7 @@ func (s *server) verifyRemoteStorage(request *http.Request) (RemoteVerification,
 	return RemoteVerification{PartitionCount: comparison.PartitionCount, LostObjects: describeLosses(comparison.View, comparison.Losses)}, nil
 }
 
-func (s *server) clearRemoteOwners(request *http.Request) (ClearedOwners, error) {
-	count, err := commitChange(s, request, func(_ func() bool, done func(int, error)) { s.Core.RemoteAdmin.ClearOwners(done) })
+func (s *clusterService) clearRemoteOwners(request *http.Request) (ClearedOwners, error) {
+	count, err := commitChange(s.backend, request, func(_ func() bool, done func(int, error)) { s.Core.RemoteAdmin.ClearOwners(done) })
 	return ClearedOwners{ForeignOwnerCount: count}, err
 }

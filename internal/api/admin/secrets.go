@@ -14,7 +14,7 @@ type LocalSecrets struct {
 	SecretIDs []string `json:"secret_ids"`
 }
 
-func (s *server) getLocalSecrets(*http.Request) (LocalSecrets, error) {
+func (s *accessService) getLocalSecrets(*http.Request) (LocalSecrets, error) {
 	if s.Authenticator == nil {
 		return LocalSecrets{}, errNotSecured
 	}

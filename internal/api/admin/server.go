@@ -48,8 +48,12 @@ type Config struct {
 	Authenticator *auth.Authenticator
 }
 
+// backend is what all handlers share: the node, and the ways to read and change the cluster.
+type backend struct{ Config }
+
+// server checks and routes requests.
 type server struct {
-	Config
+	*backend
 	mux    *http.ServeMux
 	voters *cluster.VoterCheck
 
@@ -58,7 +62,7 @@ type server struct {
 
 // NewServer returns a server of all routes, for a listener from Listen.
 func NewServer(config Config) *http.Server {
-	s := &server{Config: config, mux: http.NewServeMux()}
+	s := &server{backend: &backend{config}, mux: http.NewServeMux()}
 	s.voters = cluster.NewVoterCheck(s.Name, s.Loop, s.Core.Host, s.Core.Transport, s.Core.Agent.GetView)
 	s.responseMemory.reservedAt = map[*connection]time.Time{}
 	for required, handlers := range s.listRoutes() {
@@ -131,6 +135,6 @@ func (s *server) getReadiness(*http.Request) (probeResult, error) {
 }
 
 // syncView returns a view with every change that was committed before the call.
-func (s *server) syncView(ctx context.Context) (*metadata.View, error) {
+func (s *backend) syncView(ctx context.Context) (*metadata.View, error) {
 	return sched.Await(ctx, s.Loop, s.Core.Agent.SyncView)
 }

@@ -163,7 +163,7 @@ func (s *server) refuseClient(writer http.ResponseWriter, request *http.Request,
 
 // getRequestLogger returns a logger that names the route and the client of request.
 // Its records are never suppressed.
-func (s *server) getRequestLogger(request *http.Request) *slog.Logger {
+func (s *backend) getRequestLogger(request *http.Request) *slog.Logger {
 	logger := s.Logger.With(logging.Audit, "route", request.Pattern, "client_address", request.RemoteAddr)
 	if client := getCaller(request); client != nil {
 		return logger.With("client_user", client.Name)

@@ -33,7 +33,7 @@ type viewVersion struct {
 	Version uint64 `json:"view_version"`
 }
 
-func (s *server) getViewVersion(request *http.Request) (viewVersion, error) {
+func (s *clusterService) getViewVersion(request *http.Request) (viewVersion, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return viewVersion{}, err
@@ -101,7 +101,7 @@ func receiveBody(writer http.ResponseWriter, request *http.Request) error {
 
 // checkClient fails unless the client of request still waits, and still has its credentials.
 // Every change passes it again after its last wait, such as for a view or a ticket.
-func (s *server) checkClient(request *http.Request) error {
+func (s *backend) checkClient(request *http.Request) error {
 	switch client := getCaller(request); {
 	case client.isRevoked() && !s.Authenticator.IsRevoked(client.Principal):
 		return fmt.Errorf("%w: an ACL changed during the request", auth.ErrPermissionDenied)
@@ -116,7 +116,7 @@ func (s *server) checkClient(request *http.Request) error {
 
 // commitChange runs start on the loop, which passes isAbandoned to whatever reserves a ticket.
 // attributes name the target. They are logged first, because the client may not await the outcome.
-func commitChange[Result any](s *server, request *http.Request, start func(isAbandoned func() bool, done func(Result, error)), attributes ...any) (Result, error) {
+func commitChange[Result any](s *backend, request *http.Request, start func(isAbandoned func() bool, done func(Result, error)), attributes ...any) (Result, error) {
 	logger := s.getRequestLogger(request).With(attributes...)
 	if len(attributes) > 0 {
 		logger.Info("submitting an admin request")
@@ -137,7 +137,7 @@ func commitChange[Result any](s *server, request *http.Request, start func(isAba
 
 // submitChange commits change, logs it with the given attributes, and returns a view
 // that includes it.
-func (s *server) submitChange(request *http.Request, change controller.Request, attributes ...any) (view *metadata.View, err error) {
+func (s *backend) submitChange(request *http.Request, change controller.Request, attributes ...any) (view *metadata.View, err error) {
 	if text := request.Header.Get(firstViewVersionHeader); text != "" {
 		if change.FirstViewVersion, err = strconv.ParseUint(text, 10, 64); err != nil {
 			return nil, fmt.Errorf("%w: header %s is %.40q: expected a decimal integer", errcode.ErrInvalidArgument, firstViewVersionHeader, text)
@@ -150,6 +150,6 @@ func (s *server) submitChange(request *http.Request, change controller.Request, 
 }
 
 // submitBarrier submits a request that only revokes earlier tickets, and so has no audit record.
-func (s *server) submitBarrier(ctx context.Context, barrier controller.Request) (*metadata.View, error) {
+func (s *backend) submitBarrier(ctx context.Context, barrier controller.Request) (*metadata.View, error) {
 	return sched.Await(ctx, s.Loop, func(done func(*metadata.View, error)) { s.Core.Agent.Submit(barrier, done) })
 }

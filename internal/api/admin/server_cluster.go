@@ -7,17 +7,17 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 )
 
-func (s *server) initCluster(request *http.Request) (InitResult, error) {
-	clusterID, err := commitChange(s, request, s.Core.Agent.InitForClient)
+func (s *clusterService) initCluster(request *http.Request) (InitResult, error) {
+	clusterID, err := commitChange(s.backend, request, s.Core.Agent.InitForClient)
 	return InitResult{ClusterID: clusterID.String()}, err
 }
 
-func (s *server) getCluster(request *http.Request) (Cluster, error) {
+func (s *backend) getCluster(request *http.Request) (Cluster, error) {
 	return s.getScopedCluster(request, controller.StatusScope{})
 }
 
 // getQueriedCluster is limited to one node if the query selects one.
-func (s *server) getQueriedCluster(request *http.Request) (Cluster, error) {
+func (s *clusterService) getQueriedCluster(request *http.Request) (Cluster, error) {
 	query := request.URL.Query()
 	if !query.Has(nodeNameParameter) && !query.Has(nodeIDParameter) {
 		return s.getCluster(request)
@@ -33,7 +33,7 @@ func (s *server) getQueriedCluster(request *http.Request) (Cluster, error) {
 	return s.getScopedCluster(request, controller.StatusScope{Name: selector.Name, NodeID: selector.NodeID, SkipsProbe: skipsProbe})
 }
 
-func (s *server) getScopedCluster(request *http.Request, scope controller.StatusScope) (Cluster, error) {
+func (s *backend) getScopedCluster(request *http.Request, scope controller.StatusScope) (Cluster, error) {
 	status, err := sched.Await(request.Context(), s.Loop, func(done func(controller.Status, error)) { s.Core.Agent.GetScopedStatus(scope, done) })
 	if err != nil {
 		return Cluster{}, err

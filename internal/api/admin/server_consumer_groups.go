@@ -15,11 +15,11 @@ import (
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
-func (s *server) callCoordinator(ctx context.Context, request coordinator.Request) (coordinator.Response, error) {
+func (s *coordinatorService) callCoordinator(ctx context.Context, request coordinator.Request) (coordinator.Response, error) {
 	return sched.Await(ctx, s.Loop, func(done func(coordinator.Response, error)) { s.Core.Groups.Execute(request, done) })
 }
 
-func (s *server) listConsumerGroups(request *http.Request) (ConsumerGroupList, error) {
+func (s *coordinatorService) listConsumerGroups(request *http.Request) (ConsumerGroupList, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return ConsumerGroupList{}, err
@@ -47,15 +47,15 @@ func summarizeConsumerGroup(group coordinator.Summary) ConsumerGroupSummary {
 	}
 }
 
-func (s *server) deleteConsumerGroup(request *http.Request) (struct{}, error) {
+func (s *coordinatorService) deleteConsumerGroup(request *http.Request) (struct{}, error) {
 	name := request.PathValue("name")
-	_, err := commitChange(s, request, func(isAbandoned func() bool, done func(coordinator.Response, error)) {
+	_, err := commitChange(s.backend, request, func(isAbandoned func() bool, done func(coordinator.Response, error)) {
 		s.Core.Groups.Execute(coordinator.Request{Group: name, Delete: &coordinator.Delete{}, IsAbandoned: isAbandoned}, done)
 	}, "consumer_group", name)
 	return struct{}{}, err
 }
 
-func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) {
+func (s *coordinatorService) getConsumerGroup(request *http.Request) (ConsumerGroup, error) {
 	group, err := s.loadConsumerGroup(request.Context(), request.PathValue("name"))
 	if err != nil {
 		return ConsumerGroup{}, err
@@ -69,7 +69,7 @@ func (s *server) getConsumerGroup(request *http.Request) (ConsumerGroup, error) 
 }
 
 // loadConsumerGroup returns a group without its high watermarks and lags.
-func (s *server) loadConsumerGroup(ctx context.Context, name string) (ConsumerGroup, error) {
+func (s *coordinatorService) loadConsumerGroup(ctx context.Context, name string) (ConsumerGroup, error) {
 	described, err := s.callCoordinator(ctx, coordinator.Request{Group: name, Describe: &coordinator.Describe{}})
 	if err != nil {
 		return ConsumerGroup{}, err
@@ -148,7 +148,7 @@ func collectConsumedTopics(view *metadata.View, described *coordinator.Response,
 
 // measureLags sets the high watermarks and lags of groups from loadConsumerGroup, which has
 // updated the view. It reads each partition once.
-func (s *server) measureLags(ctx context.Context, groups []ConsumerGroup) error {
+func (s *coordinatorService) measureLags(ctx context.Context, groups []ConsumerGroup) error {
 	reads, readIndexes := planOffsetReads(s.Core.Agent.GetView(), groups)
 	if len(reads) == 0 {
 		return nil

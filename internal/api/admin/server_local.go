@@ -26,7 +26,7 @@ type replicaState struct {
 	followers     []raft.FollowerStatus
 }
 
-func (s *server) getLocalReplicas(request *http.Request) (LocalReplicas, error) {
+func (s *clusterService) getLocalReplicas(request *http.Request) (LocalReplicas, error) {
 	state, err := sched.Await(request.Context(), s.Loop, func(done func(localState, error)) { done(s.captureLocalState(), nil) })
 	if err != nil {
 		return LocalReplicas{}, err
@@ -51,7 +51,7 @@ func (s *server) getLocalReplicas(request *http.Request) (LocalReplicas, error) 
 	return response, nil
 }
 
-func (s *server) captureLocalState() localState {
+func (s *clusterService) captureLocalState() localState {
 	host := s.Core.Host
 	statuses := host.ListStatuses()
 	replicas := make([]replicaState, len(statuses))

@@ -11,7 +11,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
-func (s *server) listNodes(request *http.Request) (NodeList, error) {
+func (s *nodeService) listNodes(request *http.Request) (NodeList, error) {
 	cluster, err := s.getCluster(request)
 	if err == nil && cluster.IsEstimate() { // unlike Cluster, NodeList cannot mark an estimate
 		err = ErrNoController
@@ -19,26 +19,26 @@ func (s *server) listNodes(request *http.Request) (NodeList, error) {
 	return NodeList{Nodes: cluster.Nodes}, err
 }
 
-func (s *server) drainNode(request *http.Request) (NodeResult, error) {
+func (s *nodeService) drainNode(request *http.Request) (NodeResult, error) {
 	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
 		return controller.Request{DrainNode: &controller.DrainNode{NodeID: nodeID}}
 	})
 }
 
-func (s *server) undrainNode(request *http.Request) (NodeResult, error) {
+func (s *nodeService) undrainNode(request *http.Request) (NodeResult, error) {
 	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
 		return controller.Request{UndrainNode: &controller.UndrainNode{NodeID: nodeID}}
 	})
 }
 
-func (s *server) removeNode(request *http.Request) (NodeResult, error) {
+func (s *nodeService) removeNode(request *http.Request) (NodeResult, error) {
 	return s.changeNode(request, func(nodeID identity.NodeID) controller.Request {
 		return controller.Request{RemoveNode: &controller.RemoveNode{NodeID: nodeID, ChecksNodeCount: true}}
 	})
 }
 
 // changeNode serves a request whose body is a NodeSelector.
-func (s *server) changeNode(request *http.Request, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
+func (s *nodeService) changeNode(request *http.Request, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
 	selector, err := decodeBody[NodeSelector](request)
 	if err != nil {
 		return NodeResult{}, err
@@ -47,7 +47,7 @@ func (s *server) changeNode(request *http.Request, newChange func(identity.NodeI
 }
 
 // changeSelectedNode succeeds without a change if the selected incarnation is retired.
-func (s *server) changeSelectedNode(request *http.Request, selector NodeSelector, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
+func (s *nodeService) changeSelectedNode(request *http.Request, selector NodeSelector, newChange func(identity.NodeID) controller.Request) (NodeResult, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return NodeResult{}, err

@@ -25,7 +25,7 @@ const (
 	maxRetentionMillis = math.MaxInt64 / int64(time.Millisecond)
 )
 
-func (s *server) listTopics(request *http.Request) (TopicList, error) {
+func (s *topicService) listTopics(request *http.Request) (TopicList, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return TopicList{}, err
@@ -40,7 +40,7 @@ func (s *server) listTopics(request *http.Request) (TopicList, error) {
 	return list, nil
 }
 
-func (s *server) getTopic(request *http.Request) (Topic, error) {
+func (s *topicService) getTopic(request *http.Request) (Topic, error) {
 	view, topic, err := s.selectTopic(request)
 	if err != nil {
 		return Topic{}, err
@@ -50,7 +50,7 @@ func (s *server) getTopic(request *http.Request) (Topic, error) {
 	return description, err
 }
 
-func (s *server) createTopic(request *http.Request) (Topic, error) {
+func (s *topicService) createTopic(request *http.Request) (Topic, error) {
 	body, err := decodeBody[CreateTopicRequest](request)
 	if err != nil {
 		return Topic{}, err
@@ -94,7 +94,7 @@ func omitZero(count *int) *int {
 	return count
 }
 
-func (s *server) alterTopic(request *http.Request) (Topic, error) {
+func (s *topicService) alterTopic(request *http.Request) (Topic, error) {
 	body, err := decodeBody[AlterTopicRequest](request)
 	if err != nil {
 		return Topic{}, err
@@ -134,7 +134,7 @@ func (s *server) alterTopic(request *http.Request) (Topic, error) {
 }
 
 // parseLeaderZone returns nil for nil.
-func (s *server) parseLeaderZone(ctx context.Context, text *string) (zone *string, err error) {
+func (s *topicService) parseLeaderZone(ctx context.Context, text *string) (zone *string, err error) {
 	if text != nil {
 		var view *metadata.View
 		if view, err = s.syncView(ctx); err == nil {
@@ -145,7 +145,7 @@ func (s *server) parseLeaderZone(ctx context.Context, text *string) (zone *strin
 	return zone, err
 }
 
-func (s *server) deleteTopic(request *http.Request) (Topic, error) {
+func (s *topicService) deleteTopic(request *http.Request) (Topic, error) {
 	view, topic, err := s.selectChangedTopic(request)
 	if err != nil {
 		return Topic{}, err
@@ -155,7 +155,7 @@ func (s *server) deleteTopic(request *http.Request) (Topic, error) {
 	return describeTopic(view, topic), err
 }
 
-func (s *server) changeTopic(request *http.Request, name string, topicID identity.Token, change controller.Request) (Topic, error) {
+func (s *topicService) changeTopic(request *http.Request, name string, topicID identity.Token, change controller.Request) (Topic, error) {
 	view, err := s.submitChange(request, change, "topic", name)
 	if err != nil {
 		return Topic{}, err
@@ -168,7 +168,7 @@ func (s *server) changeTopic(request *http.Request, name string, topicID identit
 }
 
 // selectTopic returns a current view and the topic that the URL of request names.
-func (s *server) selectTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
+func (s *topicService) selectTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return nil, metadata.Topic{}, err
@@ -177,7 +177,7 @@ func (s *server) selectTopic(request *http.Request) (*metadata.View, metadata.To
 }
 
 // selectChangedTopic is selectTopic for a change. No abandoned change of the topic takes effect afterwards.
-func (s *server) selectChangedTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
+func (s *topicService) selectChangedTopic(request *http.Request) (*metadata.View, metadata.Topic, error) {
 	name := request.PathValue("name")
 	if metadata.ValidateTopicName(name) != nil {
 		return s.selectTopic(request)
@@ -234,7 +234,7 @@ func getTopicState(view *metadata.View, topic metadata.Topic) string {
 	return TopicActive
 }
 
-func (s *server) describePartitions(ctx context.Context, view *metadata.View, topic metadata.Topic) ([]Partition, error) {
+func (s *topicService) describePartitions(ctx context.Context, view *metadata.View, topic metadata.Topic) ([]Partition, error) {
 	_, err := sched.Await(ctx, s.Loop, func(done func(struct{}, error)) {
 		s.Core.Agent.RefreshLeaders(topic.Groups, func() { done(struct{}{}, nil) })
 	})
@@ -251,7 +251,7 @@ func (s *server) describePartitions(ctx context.Context, view *metadata.View, to
 	return partitions, nil
 }
 
-func (s *server) describePartition(view *metadata.View, group metadata.Group) Partition {
+func (s *topicService) describePartition(view *metadata.View, group metadata.Group) Partition {
 	leader := s.Core.Agent.GetLeader(group.ID)
 	partition := Partition{Partition: group.Partition, GroupID: group.ID, Term: uint64(leader.Term)}
 	for member := range group.Members() {

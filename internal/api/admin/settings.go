@@ -65,7 +65,7 @@ func (c *Client) ChangeSettings(ctx context.Context, change SettingsChange) (Set
 	return settings, err
 }
 
-func (s *server) getSettings(request *http.Request) (Settings, error) {
+func (s *clusterService) getSettings(request *http.Request) (Settings, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return Settings{}, err
@@ -73,7 +73,7 @@ func (s *server) getSettings(request *http.Request) (Settings, error) {
 	return describeSettings(view), nil
 }
 
-func (s *server) changeSettings(request *http.Request) (Settings, error) {
+func (s *clusterService) changeSettings(request *http.Request) (Settings, error) {
 	body, err := decodeBody[SettingsChange](request)
 	if err != nil {
 		return Settings{}, err

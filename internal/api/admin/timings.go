@@ -66,7 +66,7 @@ type SlowRequest struct {
 	Beside    []stage.Activity `json:"beside"`
 }
 
-func (s *server) getLocalTimings(request *http.Request) (timings Timings, err error) {
+func (s *clusterService) getLocalTimings(request *http.Request) (timings Timings, err error) {
 	var afterNumber uint64
 	if text := request.URL.Query().Get("after"); text != "" {
 		if afterNumber, err = strconv.ParseUint(text, 10, 64); err != nil {

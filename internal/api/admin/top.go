@@ -31,12 +31,12 @@ func NewDashboardTop(summarize func(duration time.Duration, endTime time.Time) t
 	return content
 }
 
-func (s *server) collectTop(ctx context.Context) (DashboardTop, error) {
+func (s *dashboardService) collectTop(ctx context.Context) (DashboardTop, error) {
 	history, err := sched.Await(ctx, s.Loop, s.Telemetry.ReadUsage)
 	return NewDashboardTop(history.Summarize), err
 }
 
-func (s *server) getTop(request *http.Request) (telemetry.Top, error) {
+func (s *dashboardService) getTop(request *http.Request) (telemetry.Top, error) {
 	durationMillis, err := parseMillis(request, "duration_ms", DefaultTopDuration.Milliseconds(), telemetry.Retention.Milliseconds())
 	if err != nil {
 		return telemetry.Top{}, err

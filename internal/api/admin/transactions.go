@@ -70,7 +70,7 @@ func (c *Client) DescribeTransaction(ctx context.Context, id string) (described 
 	return described, err
 }
 
-func (s *server) summarizeTransaction(row *registry.Row) TransactionSummary {
+func (s *coordinatorService) summarizeTransaction(row *registry.Row) TransactionSummary {
 	summary := TransactionSummary{
 		ID: row.ID, State: row.State.String(), ProducerID: strconv.FormatInt(row.Producer.ID, 10), ProducerEpoch: row.Producer.Epoch, TimeoutMillis: row.Timeout.Milliseconds(),
 	}
@@ -80,11 +80,11 @@ func (s *server) summarizeTransaction(row *registry.Row) TransactionSummary {
 	return summary
 }
 
-func (s *server) listTransactions(request *http.Request) (TransactionList, error) {
+func (s *coordinatorService) listTransactions(request *http.Request) (TransactionList, error) {
 	return s.loadTransactions(request, request.URL.Query().Get("all") == "true")
 }
 
-func (s *server) loadTransactions(request *http.Request, includesIdle bool) (TransactionList, error) {
+func (s *coordinatorService) loadTransactions(request *http.Request, includesIdle bool) (TransactionList, error) {
 	var filter transaction.Filter
 	if !includesIdle {
 		filter.MinAge = new(time.Duration)
@@ -100,7 +100,7 @@ func (s *server) loadTransactions(request *http.Request, includesIdle bool) (Tra
 }
 
 // listOldestTransactions serves the dashboard.
-func (s *server) listOldestTransactions(ctx context.Context) ([]TransactionSummary, error) {
+func (s *coordinatorService) listOldestTransactions(ctx context.Context) ([]TransactionSummary, error) {
 	list, err := s.loadTransactions(new(http.Request).WithContext(ctx), false)
 	slices.SortStableFunc(list.Transactions, func(a, b TransactionSummary) int {
 		return cmp.Compare(dereferenceOrZero(b.AgeMillis), dereferenceOrZero(a.AgeMillis))
@@ -108,7 +108,7 @@ func (s *server) listOldestTransactions(ctx context.Context) ([]TransactionSumma
 	return list.Transactions[:min(len(list.Transactions), maxDashboardTransactionCount)], err
 }
 
-func (s *server) getTransaction(request *http.Request) (Transaction, error) {
+func (s *coordinatorService) getTransaction(request *http.Request) (Transaction, error) {
 	ctx := request.Context()
 	row, err := sched.Await(ctx, s.Loop, func(done func(*registry.Row, error)) { s.Core.Transactions.DescribeID(request.PathValue("name"), done) })
 	if err != nil {
@@ -138,7 +138,7 @@ func (s *server) getTransaction(request *http.Request) (Transaction, error) {
 }
 
 // measureTransaction sets the offsets of partitions, which is parallel to reads. It runs on the loop.
-func (s *server) measureTransaction(producerID int64, partitions []TransactionPartition, reads []forward.Read, done func()) {
+func (s *coordinatorService) measureTransaction(producerID int64, partitions []TransactionPartition, reads []forward.Read, done func()) {
 	s.Core.Router.Read(reads, func() {
 		sched.RunForEach(reads, func(index int, read forward.Read, finish func()) {
 			if read.Err == nil {

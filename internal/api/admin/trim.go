@@ -43,7 +43,7 @@ func (c *Client) TrimTopic(ctx context.Context, name string, partitionIndex int3
 	return result, err
 }
 
-func (s *server) trimTopic(request *http.Request) (TrimResult, error) {
+func (s *topicService) trimTopic(request *http.Request) (TrimResult, error) {
 	body, err := decodeBody[TrimRequest](request)
 	if err != nil {
 		return TrimResult{}, err
@@ -80,7 +80,7 @@ func (r TrimRequest) selectGroup(view *metadata.View, topic metadata.Topic) (ide
 
 // commitTrim proposes no offset beyond the end of a moment at which the client still waited, so a
 // trim that reaches the leader late deletes no later record.
-func (s *server) commitTrim(request *http.Request, groupID identity.GroupID, beforeOffset int64, attributes ...any) (startOffset int64, err error) {
+func (s *topicService) commitTrim(request *http.Request, groupID identity.GroupID, beforeOffset int64, attributes ...any) (startOffset int64, err error) {
 	endOffset, err := sched.Await(request.Context(), s.Loop, func(done func(int64, error)) {
 		reads := []forward.Read{{Query: forward.Query{GroupID: groupID}}}
 		s.Core.Router.Read(reads, func() { done(reads[0].Offsets.End, reads[0].Err) })
@@ -91,7 +91,7 @@ func (s *server) commitTrim(request *http.Request, groupID identity.GroupID, bef
 	case beforeOffset > endOffset:
 		return 0, fmt.Errorf("%w: expected at most the end offset %d, actual %d", partition.ErrOffsetOutOfRange, endOffset, beforeOffset)
 	}
-	startOffset, err = commitChange(s, request, func(_ func() bool, done func(int64, error)) {
+	startOffset, err = commitChange(s.backend, request, func(_ func() bool, done func(int64, error)) {
 		trim := &replica.Proposal{GroupID: groupID, Command: partition.EncodeTrim(beforeOffset, s.Core.Clock.GetCommandTime()), IgnoresDiskLimit: true}
 		s.Core.Router.Propose([]*replica.Proposal{trim}, requestTimeout, func() {
 			done(int64(trim.Result.Value), cmp.Or(trim.Err, trim.Result.Err))

@@ -26,12 +26,12 @@ type NodeRelease struct {
 	Versions version.Range   `json:"cluster_versions,omitzero"`
 }
 
-func (s *server) getUpgrade(request *http.Request) (Upgrade, error) {
+func (s *clusterService) getUpgrade(request *http.Request) (Upgrade, error) {
 	return describeUpgrade(sched.Await(request.Context(), s.Loop, s.Core.Agent.SurveyReleases))
 }
 
-func (s *server) finalizeUpgrade(request *http.Request) (Upgrade, error) {
-	return describeUpgrade(commitChange(s, request, s.Core.Agent.FinalizeUpgrade))
+func (s *clusterService) finalizeUpgrade(request *http.Request) (Upgrade, error) {
+	return describeUpgrade(commitChange(s.backend, request, s.Core.Agent.FinalizeUpgrade))
 }
 
 func describeUpgrade(survey cluster.ReleaseSurvey, err error) (Upgrade, error) {

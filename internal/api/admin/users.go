@@ -46,7 +46,7 @@ func describeUser(user account.User) User {
 	return User{Name: user.Name, Role: user.Role.String(), HasNoPassword: !user.HasPassword(), Version: user.Version}
 }
 
-func (s *server) listUsers(request *http.Request) (UserList, error) {
+func (s *accessService) listUsers(request *http.Request) (UserList, error) {
 	view, err := s.syncView(request.Context())
 	if err != nil {
 		return UserList{}, err
@@ -58,7 +58,7 @@ func (s *server) listUsers(request *http.Request) (UserList, error) {
 	return list, nil
 }
 
-func (s *server) createUser(request *http.Request) (User, error) {
+func (s *accessService) createUser(request *http.Request) (User, error) {
 	if s.Authenticator == nil {
 		return User{}, errNotSecured
 	}
@@ -94,7 +94,7 @@ func (s *server) createUser(request *http.Request) (User, error) {
 }
 
 // deleteUser succeeds without a change if the parameter "version" names a deleted user.
-func (s *server) deleteUser(request *http.Request) (struct{}, error) {
+func (s *accessService) deleteUser(request *http.Request) (struct{}, error) {
 	deletion := &metadata.DeleteUser{Name: request.PathValue("name")}
 	var err error
 	if deletion.Version, err = s.selectUserVersion(request, deletion.Name); err == nil {
@@ -103,7 +103,7 @@ func (s *server) deleteUser(request *http.Request) (struct{}, error) {
 	return struct{}{}, err
 }
 
-func (s *server) selectUserVersion(request *http.Request, name string) (uint64, error) {
+func (s *accessService) selectUserVersion(request *http.Request, name string) (uint64, error) {
 	if text := request.URL.Query().Get("version"); text != "" {
 		version, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {

@@ -41,7 +41,7 @@ type verifyLine struct {
 
 // serveVerify streams its response, because a run takes time in proportion to the
 // stored bytes. The run ends when the client disconnects.
-func (s *server) serveVerify(writer http.ResponseWriter, httpRequest *http.Request) {
+func (s *clusterService) serveVerify(writer http.ResponseWriter, httpRequest *http.Request) {
 	response := http.NewResponseController(writer)
 	// Setting a deadline fails only on a closed connection.
 	_ = response.SetReadDeadline(time.Now().Add(requestTimeout))
@@ -85,7 +85,7 @@ func decodeVerifyRequest(httpRequest *http.Request) (verify.Request, error) {
 	return request, nil
 }
 
-func (s *server) runVerification(ctx context.Context, request verify.Request, onProgress func(verify.Progress)) (verify.Report, error) {
+func (s *clusterService) runVerification(ctx context.Context, request verify.Request, onProgress func(verify.Progress)) (verify.Report, error) {
 	type result struct {
 		report verify.Report
 		err    error

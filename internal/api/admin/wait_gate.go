@@ -36,7 +36,7 @@ type LocalChanges struct {
 	IncomingMoveCount int    `json:"incoming_move_count"`
 }
 
-func (s *server) getLocalChanges(request *http.Request) (LocalChanges, error) {
+func (s *nodeService) getLocalChanges(request *http.Request) (LocalChanges, error) {
 	view := s.Core.Agent.GetView()
 	if view == nil || s.Core.Agent.IsRetired() || !s.Core.Agent.HasControllerContact() {
 		return LocalChanges{}, fmt.Errorf("the view of node %q is not current: %w", s.Name, errcode.ErrUnavailable)
