@@ -64,6 +64,7 @@ func TestDataOfThisBuildOpens(t *testing.T) {
 	writer.writeVersion3Content()
 	writer.writeVersion4Content()
 	writer.writeContent()
+	writer.writeConsumers() // last, because its session ends
 	writer.stopInThreeWays()
 	if *newFixturePath != "" {
 		writeArchive(t, *newFixturePath, directory)

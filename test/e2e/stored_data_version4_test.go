@@ -42,6 +42,7 @@ func (c storedCluster) writeVersion4Content() {
 }
 
 func (c storedCluster) checkVersion4Content() {
+	c.checkConsumers()
 	c.checkRemoteContent()
 	c.checkIndexObject()
 	c.checkCompactedContent()
