@@ -243,6 +243,8 @@ func (n *node) newKafkaServer() *kafka.Server {
 		GetCommandTime: n.core.Clock.GetCommandTime,
 		Authenticator:  n.authenticator,
 
+		ListNodesThatLoseResponses: n.core.Health.ListNodesThatLoseResponses,
+
 		DataDirectory:      n.config.DataDirectory,
 		GetDiskUsage:       n.core.Store.GetUsage,
 		BufferScale:        n.config.BufferScale,

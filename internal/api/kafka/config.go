@@ -95,6 +95,8 @@ type Config struct {
 	Authenticator *auth.Authenticator
 	// AccessPolicy decides what each user may do. The default is access.CheckPermission.
 	AccessPolicy access.Policy
+	// ListNodesThatLoseResponses is that of health.Monitor, and is called on the core loop. The default lists none.
+	ListNodesThatLoseResponses func() []identity.NodeID
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
 	DataDirectory string
 	GetDiskUsage  func() vfs.Usage
@@ -121,6 +123,9 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	if c.AccessPolicy == nil {
 		c.AccessPolicy = access.CheckPermission
+	}
+	if c.ListNodesThatLoseResponses == nil {
+		c.ListNodesThatLoseResponses = func() []identity.NodeID { return nil }
 	}
 	c.Traces = cmp.Or(c.Traces, &tracing.Collector{})
 	c.MaxConnectionCount = cmp.Or(c.MaxConnectionCount, DefaultMaxConnectionCount)

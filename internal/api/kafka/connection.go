@@ -46,9 +46,10 @@ type connection struct {
 
 	// Only the reader uses these fields.
 	input         *wire.Reader
-	hasLossRisk   bool // reportLossRisk has counted the connection
-	isEstablished bool // the client has sent a request beyond ApiVersions and its login
-	workBytes     int  // since the last yield
+	refreshedAt   time.Time // by requestMetadataRefresh
+	hasLossRisk   bool      // reportLossRisk has counted the connection
+	isEstablished bool      // the client has sent a request beyond ApiVersions and its login
+	workBytes     int       // since the last yield
 
 	// Only the writer uses these fields.
 	output           *wire.Writer

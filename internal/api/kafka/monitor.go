@@ -38,6 +38,7 @@ func (s *Server) monitorConnections(monitor *eventloop.Coroutine) {
 			s.acceptQueueEmptyAt.Store(new(now))
 		}
 		previousTick = now
+		s.unusableBrokers.updateOmission(s.config.ListNodesThatLoseResponses(), now)
 		s.observeOmissions()
 		for index, monitored := range s.shards {
 			if monitored.connectionCount.Load() > 0 {

@@ -89,6 +89,7 @@ func prepareProduce(c *connection, received *call, decoded kmsg.Request) {
 	targets := p.layOutResponse(request)
 	p.reportLossRisk(request)
 	view := c.resolveTargets(c.reader, received, targets)
+	c.requestMetadataRefresh(targets)
 
 	budget := recordbatch.Budget{RemainingBytes: maxLoopDecompressionBytes}
 	if index := p.encodeCommands(view, targets, 0, &budget); index < len(targets) {

@@ -63,13 +63,14 @@ type Server struct {
 	offsetLookups offsetLookups
 	elections     electionTracker
 	// autoCreations has the automatic creations in progress, by topic name.
-	autoCreations singleflight.Group
-	metadataCache metadataCache
-	omittedNodes  omittedNodes
-	departure     departure
-	formerBrokers handover.FormerBrokers
-	quotas        ratelimit.Limiter
-	shares        *fairshare.Scheduler
+	autoCreations   singleflight.Group
+	metadataCache   metadataCache
+	omittedNodes    omittedNodes
+	departure       departure
+	formerBrokers   handover.FormerBrokers
+	unusableBrokers *unusableBrokers
+	quotas          ratelimit.Limiter
+	shares          *fairshare.Scheduler
 
 	startTime time.Time
 	// isRestart is true if the node was already a member at startTime.
@@ -115,12 +116,15 @@ type Server struct {
 // NewServer returns a server without a listener. The caller must call Shutdown.
 func NewServer(config Config) *Server {
 	config.applyDefaults()
+	unusable := &unusableBrokers{Cluster: config.Cluster}
+	config.Cluster = unusable
 	loop := config.Loops.GetMain()
 	s := &Server{
 		core:            &coreClient{loop: loop, replicas: config.Replicas, router: config.Router, groups: config.Groups, cluster: config.Cluster},
 		shards:          newShards(config.Loops, config.Traces),
 		config:          config,
 		apis:            listAPIs(),
+		unusableBrokers: unusable,
 		shares:          fairshare.NewScheduler(max(config.BufferScale, 1)),
 		views:           viewSynchronizer{loop: loop, cluster: config.Cluster},
 		receiveMemory:   wire.NewBudget(config.RequestMemoryBytes / 8 * 3),

@@ -15,6 +15,9 @@ type Profile struct {
 	RoutesWithoutTopicList bool
 	// FollowsAddressChange means that the client reconnects when a broker ID gets a new address.
 	FollowsAddressChange bool
+	// AbortsRequestsToOmittedBroker means that the client repeats its unanswered batches at once when Metadata omits their
+	// broker, and that LEADER_NOT_AVAILABLE for any batch makes it refresh.
+	AbortsRequestsToOmittedBroker bool
 	// LosesLeadersWithBroker means that a Metadata response that both moves partitions from a broker and omits
 	// it can leave them without a leader until the client's next scan, up to 1 s later.
 	LosesLeadersWithBroker bool

@@ -34,7 +34,7 @@ var table = []row{
 		profile: Profile{
 			Name: "franz-go", RetriesAfterDisconnect: true, RoutesWithoutTopicList: true, FollowsAddressChange: true,
 			ReconnectsAfterFetchHint: true, LooksUpOnOtherConnection: true, FailsAfterCoordinatorExit: true,
-			LingersBeforeRetry: true,
+			LingersBeforeRetry: true, AbortsRequestsToOmittedBroker: true,
 		},
 	},
 	{

@@ -20,14 +20,17 @@ type ClientSample struct {
 type clientPath struct {
 	// isLosing ends only with a delivery. Clients that cannot connect leave no evidence.
 	isLosing bool
+	// isStalled is the result of the last sample.
+	isStalled bool
 	// The hold time doubles with each relapse, because small responses may arrive while large ones are lost.
 	holdTime  time.Duration
 	holdUntil time.Time
 }
 
 func (p *clientPath) addSample(sample ClientSample, now time.Time) {
+	p.isStalled = sample.StalledCount >= minStalledClientCount && clientsPerStalledClient*sample.StalledCount >= sample.StalledCount+sample.DeliveredCount
 	switch {
-	case sample.StalledCount >= minStalledClientCount && clientsPerStalledClient*sample.StalledCount >= sample.StalledCount+sample.DeliveredCount:
+	case p.isStalled:
 		if now.Sub(p.holdUntil) > maxSlowRecoveryTime && !p.isLosing {
 			p.holdTime = recoveryTime
 		} else if !p.isLosing {

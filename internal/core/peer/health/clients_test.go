@@ -53,3 +53,17 @@ func TestLostResponsesDegradeAtMostAnEighthOfTheNodes(t *testing.T) {
 		require.Equal(t, test.expected, m.runSeconds(60), "%d of %d nodes", test.losingCount, test.nodeCount)
 	}
 }
+
+func TestOnlyAContinuingLossOfResponsesIsDiagnosedEarly(t *testing.T) {
+	for isContinuing, expected := range map[bool]states{true: {1: health.LinkFaulty}, false: {}} {
+		m := newModel(6)
+		m.runSeconds(20)
+		m.editObservation = func(id nodeID, observation *health.Observation) {
+			observation.IsLosingResponses, observation.HasStalledClients = id == 1, id == 1 && isContinuing
+		}
+		require.Empty(t, m.runSeconds(2))
+		require.Equal(t, expected, m.runSeconds(3))
+		m.runSeconds(10)
+		require.True(t, m.ListVerdicts()[0].LosesResponses)
+	}
+}

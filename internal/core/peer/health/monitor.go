@@ -61,6 +61,7 @@ type Monitor struct {
 	lastDiskFaultAt    time.Time
 
 	// These derive from the Verdicts.
+	losingIDs  []identity.NodeID
 	states     map[identity.NodeID]State
 	localState State
 	witnessIDs []identity.NodeID
@@ -163,6 +164,7 @@ func (m *Monitor) HasRecentDiskFault() bool { return m.hasRecentDiskFault }
 func (m *Monitor) BuildObservation(localID identity.NodeID, peerIDs []identity.NodeID, now time.Time) Observation {
 	observation := Observation{RoundTripTime: m.roundTripTime, SyncTime: m.syncTime, DiskState: m.GetDiskState(), IsFlapping: m.isFlapping(peerIDs)}
 	observation.SilentSourceIDs, observation.IsLosingResponses = m.Sensors.ListSilentSources(), m.clients.isLosing
+	observation.HasStalledClients = m.clients.isStalled
 	for peerID := range m.links {
 		if m.isDelayed(peerID, now) {
 			observation.DelayedIDs = append(observation.DelayedIDs, peerID)
@@ -212,9 +214,11 @@ func (m *Monitor) isDelayed(peerID identity.NodeID, now time.Time) bool {
 
 // SetVerdicts replaces all Verdicts. It returns the nodes to which they require a link from localID.
 func (m *Monitor) SetVerdicts(localID identity.NodeID, verdicts []Verdict) []identity.NodeID {
-	m.states, m.witnessIDs = make(map[identity.NodeID]State, len(verdicts)), nil
+	m.states, m.witnessIDs, m.losingIDs = make(map[identity.NodeID]State, len(verdicts)), nil, nil
 	for _, verdict := range verdicts {
-		m.states[verdict.NodeID] = verdict.State
+		if m.states[verdict.NodeID] = verdict.State; verdict.LosesResponses {
+			m.losingIDs = append(m.losingIDs, verdict.NodeID)
+		}
 		if verdict.NodeID == localID {
 			m.witnessIDs = append(m.witnessIDs, verdict.WitnessIDs...)
 		} else if slices.Contains(verdict.WitnessIDs, localID) {
@@ -224,6 +228,9 @@ func (m *Monitor) SetVerdicts(localID identity.NodeID, verdicts []Verdict) []ide
 	m.localState = m.states[localID]
 	return m.witnessIDs
 }
+
+// ListNodesThatLoseResponses returns those that clients cannot use, according to the Verdicts. The caller must not modify it.
+func (m *Monitor) ListNodesThatLoseResponses() []identity.NodeID { return m.losingIDs }
 
 // GetState returns the State of a node according to the Verdicts.
 func (m *Monitor) GetState(nodeID identity.NodeID) State { return m.states[nodeID] }

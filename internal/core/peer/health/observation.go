@@ -34,6 +34,8 @@ type Observation struct {
 	SilentSourceIDs []identity.NodeID `cbor:"32,keyasint,omitempty"`
 	// IsLosingResponses means that responses did not reach several clients, and none has arrived since the hold time.
 	IsLosingResponses bool `cbor:"33,keyasint,omitempty"`
+	// HasStalledClients means that the latest sample showed that loss.
+	HasStalledClients bool `cbor:"39,keyasint,omitempty"`
 }
 
 // DiffersFrom reports whether o could lead to other verdicts or another Reachability than previous.
@@ -47,7 +49,7 @@ func (o *Observation) DiffersFrom(previous *Observation) bool {
 		!slices.Equal(o.DelayedIDs, previous.DelayedIDs) ||
 		!slices.Equal(o.BottleneckIDs, previous.BottleneckIDs) ||
 		!slices.Equal(o.SilentSourceIDs, previous.SilentSourceIDs) ||
-		o.IsLosingResponses != previous.IsLosingResponses ||
+		o.IsLosingResponses != previous.IsLosingResponses || o.HasStalledClients != previous.HasStalledClients ||
 		(o.RoundTripTime == 0) != (previous.RoundTripTime == 0) ||
 		hasChanged(o.RoundTripTime, previous.RoundTripTime, minRoundTripSlowdown) ||
 		hasChanged(o.SyncTime, previous.SyncTime, minSyncSlowdown) ||

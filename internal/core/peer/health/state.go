@@ -71,4 +71,6 @@ type Verdict struct {
 	State  State           `cbor:"2,keyasint,omitempty"`
 	// WitnessIDs keep a link to the node and observe it, whether or not they share a group.
 	WitnessIDs []identity.NodeID `cbor:"3,keyasint,omitempty"`
+	// LosesResponses means that the node is LinkFaulty with the symptom LostResponses.
+	LosesResponses bool `cbor:"4,keyasint,omitempty"`
 }

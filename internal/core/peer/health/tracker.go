@@ -114,7 +114,8 @@ func (t *Tracker) UpdateStates(members []Member, now time.Time) (hasChanged bool
 		}
 	}
 	hasChanged = !slices.EqualFunc(verdicts, t.verdicts, func(left, right Verdict) bool {
-		return left.NodeID == right.NodeID && left.State == right.State && slices.Equal(left.WitnessIDs, right.WitnessIDs)
+		return left.NodeID == right.NodeID && left.State == right.State && left.LosesResponses == right.LosesResponses &&
+			slices.Equal(left.WitnessIDs, right.WitnessIDs)
 	})
 	t.verdicts = verdicts
 	return hasChanged
@@ -129,6 +130,11 @@ func (n *node) applyDiagnosis(now time.Time) {
 		n.enterState(Flapping, now, now)
 	}
 	n.recordSuspicion(n.suspected, now)
+	// A loss that continues needs no witnesses, and its clients should move before their requests time out.
+	if n.suspected == LinkFaulty && n.state < LinkFaulty && n.observation.HasStalledClients && n.getSymptom() == LostResponses &&
+		now.Sub(n.pendingSince) >= failureOnsetTime {
+		n.enterState(LinkFaulty, n.pendingSince, now)
+	}
 	if n.suspected != Healthy {
 		n.faultyPeerIDs, n.symptom = nil, n.getSymptom()
 		for _, peer := range n.faultyPeers {
@@ -159,7 +165,7 @@ func (t *Tracker) buildVerdict(member Member, running []*node, now time.Time) Ve
 	case member.Downtime == 0:
 		n.witnessIDs = t.chooseWitnesses(n, running)
 	}
-	return Verdict{NodeID: n.id, State: n.state, WitnessIDs: n.witnessIDs}
+	return Verdict{NodeID: n.id, State: n.state, WitnessIDs: n.witnessIDs, LosesResponses: n.state == LinkFaulty && n.symptom == LostResponses}
 }
 
 // ListVerdicts returns the result of the last UpdateStates. The caller must not modify it.
