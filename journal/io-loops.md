@@ -55,6 +55,7 @@ So sharding would serve one figure. A node of the dense cluster (1 GB/s, three r
 is a fifth of today's rate. That does not justify new disk and peer formats, and a multiple of the syncs and frames. The loop needs about a quarter less time per
 batch instead. Its profile is mostly cache misses: the producer table 11%, segment buffers 13%, admission 18%, accepting proposals 10%, finishing them 13%, the rest
 of applying 9%, and encoding the WAL 7%. A `Proposal` spans five cache lines, which five passes visit. Shard only if a real workload exceeds 400,000 batches/s per node.
+Thousands of partitions proved far more expensive, and led to [lanes](lanes.md).
 
 ## Options for the connections
 

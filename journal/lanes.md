@@ -12,3 +12,53 @@ entry when saturated, and half of each machine was idle. Three quarters of that 
 | Several consensus loops | Not built. Nine packages call the host synchronously, and digests, probes, admission and the WAL would have to span the loops. |
 | Fewer cache misses only | The profile is flat. All ideas together were estimated at 40%, which leaves no headroom. |
 | Lanes: the loop forks its per-group work, and merges the results | Built. No format changes, and all other code still sees one loop. |
+
+## Design
+
+| Part | Rule |
+| --- | --- |
+| When | While the connections have left the core loop, and an iteration has 64 messages and ready replicas. Frames then wait for the iteration, so those of all peers share a fork. |
+| What | A partition is *steady* if it has a leader and no move, transfer, catch-up, recovery or waiting read. A message is *routine* if it is an append of commands from that leader, or a response in an established session. Any other input returns the replica to the loop, with its later messages. |
+| Lanes | Up to 32, by a hash of the group. They keep no state between forks, so their number can follow the batch. |
+| Cores | Idle processors get a goroutine, and busy I/O loops take a lane between two tasks. The loop takes all that remain, so a late helper delays nothing. |
+| Merge | Lists of buffers are joined without a copy. Outcomes, wake-ups, timers and the tail change only on the loop. |
+| Tests | A quarter of the simulator's seeds fork, in reverse order, and check after each replica what the lane has assumed. A cluster of real nodes gives each lane a goroutine under the race detector. |
+
+## What each change gained
+
+The shared machine had a load average of 50 to 130 on 32 cores, so rates mean nothing there, and equal nodes differed by up to a fifth. The figures are µs of CPU time per record
+and node under `bench/node --workloads dense --nodes 3 --tls --readers 3`. Variants in one row ran as different nodes of one cluster.
+
+| Change | Before | After |
+| --- | --- | --- |
+| [Reads off the loop](reads-off-the-loop.md): the core loop; the writers, which answered more requests | 32.5, 32.5; 21.4, 20.5 | 32.1, 29.3; 32.7, 31.1 |
+| Lanes, with huge pages and those reads, in separate runs: serial time; the loop's own lanes and its wait; other cores | About 19 | 4.7; 3.8; 6.4 |
+| A replica's fields ordered by use, a machine prefetched only before a commit, no visit for a leader's own sync, no comparison of configurations: all lanes | 15.5 | 11.5, 12.4 |
+| Client sockets out of the runtime's poller: the Go scheduler | 3.9 | 2.8, 2.4 |
+| All but the last, on two cores at light load: the whole node. The first node also runs the controller | 196; 159, 159 | 188, 188; 164 |
+
+These followed profiles of 12 real machines, and were not measured by themselves:
+
+| Change | Share of the process before |
+| --- | --- |
+| A hash table for the topics of requests | 5.9% in tree searches |
+| A Fetch prefetches its logs together | 2.6% in three dependent misses per partition |
+| Slow logs are written before a sweep copies them | 0.4 to 1.1%, and a quarter of the allocated bytes by calculation |
+| A busy loop yields only if no processor is spare | During a rebuild the loop was busy for 99% of the time, and on a core for half. Each yield waits for the wake-up of a thread, and those machines also kept runnable threads waiting beside idle cores |
+| [Spaced Fetch responses](fetch-delay.md) | 26% in Fetch |
+
+## What went wrong
+
+- The prefetch of `&replica.field` was a miss itself, because Go loads the object to check it for nil. That was 6% of the loop.
+- Two slices that were meant for the stack escaped, so each iteration allocated 1 KiB.
+- A read waited its full 100 ms if its quorum lost the last group, as in a leader transfer. That set the readers' p99.9 under churn.
+
+## Not built
+
+| Idea | Why |
+| --- | --- |
+| Followers apply once per second | It would save about 2% of a node, and same-zone reads and `verify` wait for followers. |
+| `GOGC=300` | Half of 12 machines ran with it, and showed no difference. |
+| Eviction in the lanes | Replicas now compact at their next input, which leaves the loop two prefetched lines per entry. |
+| Peer sockets out of the runtime's poller | Their long transfers would wait for a loop. |
+| Writing large batches once | [The reasons](node-beside-kafka.md#the-miss-on-the-disk) still hold. |

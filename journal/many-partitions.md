@@ -62,7 +62,7 @@ and did not recur on the shared machine at a load average of 20: 436, 432 and 41
 prefetching the ready replicas took 1.2 points, and no function of the new features reached 0.3. `bytes` was not repeated.
 
 **One core loop so carries at most two thirds of the 100,000 records/s that a node of 30 gets at 1 GB/s, if every batch has one record.** That reverses the earlier decision: this load
-needs several consensus loops, or batches of two records or more.
+needs several consensus loops, or batches of two records or more. [Lanes](lanes.md) have since given the one loop several cores.
 
 ## Peer sockets
 

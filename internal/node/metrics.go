@@ -115,6 +115,7 @@ func (l *sampleList) addReplicas(stats replica.Stats) {
 		newCounter("raft_append_service_seconds_total", stats.AppendServiceTime.Seconds(), "Time from the admission of appends to their commit."),
 		newCounter("raft_applied_entries_total", stats.AppliedEntryCount, "Entries applied by this node's replicas."),
 		newCounter("raft_read_rounds_total", stats.ReadRoundCount, "Rounds that confirmed the leadership of a single group for reads."),
+		newCounter("raft_forks_total", stats.ForkCount, "Times that the core loop ran its replicas on several cores."),
 		newCounter("raft_read_probes_total", stats.ReadProbeCount, "Probes that asked a peer to confirm all leaderships for reads."),
 		newCounter("raft_elections_won_total", stats.ElectionWinCount, "Terms in which a replica began to serve as leader."),
 		newCounter("raft_leader_transfers_total", stats.LeaderTransferCount, "Leader transfers that this node started."),
