@@ -60,5 +60,6 @@ These followed profiles of 12 real machines, and were not measured by themselves
 | Followers apply once per second | It would save about 2% of a node, and same-zone reads and `verify` wait for followers. |
 | `GOGC=300` | Half of 12 machines ran with it, and showed no difference. |
 | Eviction in the lanes | Replicas now compact at their next input, which leaves the loop two prefetched lines per entry. |
+| The WAL's copy off a busy loop | It is 5% of the loop, but its goroutine would wait for a processor before and after each sync, which the present thread does not. |
 | Peer sockets out of the runtime's poller | Their long transfers would wait for a loop. |
 | Writing large batches once | [The reasons](node-beside-kafka.md#the-miss-on-the-disk) still hold. |

@@ -45,7 +45,9 @@ func (q *sharedQuorum) hasConfirmed(round ReadRound) bool {
 type ProbeWait struct {
 	round    ReadRound
 	isUrgent bool
-	quorums  []*sharedQuorum
+	// first is the first of quorums, or nil without any. Most checks of a wait need no other.
+	first   *sharedQuorum
+	quorums []*sharedQuorum
 
 	deadline time.Time
 	done     func()
@@ -54,13 +56,15 @@ type ProbeWait struct {
 // isDecided removes the confirmed quorums. It also holds if the first of the others has failed, or
 // has lost its last group and so follows no further response.
 func (w *ProbeWait) isDecided() bool {
-	for len(w.quorums) > 0 && w.quorums[0].hasConfirmed(w.round) {
-		w.quorums = w.quorums[1:]
+	for w.first != nil && w.first.hasConfirmed(w.round) {
+		if w.first, w.quorums = nil, w.quorums[1:]; len(w.quorums) > 0 {
+			w.first = w.quorums[0]
+		}
 	}
-	if len(w.quorums) == 0 {
+	first := w.first
+	if first == nil {
 		return true
 	}
-	first := w.quorums[0]
 	return first.memberCount == 0 || w.round <= first.probedRound && first.possibleRound < w.round
 }
 
@@ -128,7 +132,7 @@ func (h *Host) TryConfirmReads(reads []Read) (isDone bool, wait *ProbeWait) {
 // addToWait accepts a nil wait.
 func addToWait(wait *ProbeWait, quorum *sharedQuorum, read *Read) *ProbeWait {
 	if wait == nil {
-		wait = &ProbeWait{}
+		wait = &ProbeWait{first: quorum}
 	}
 	wait.round, wait.isUrgent = max(wait.round, read.PendingRound), wait.isUrgent || read.IsUrgent
 	if !slices.Contains(wait.quorums, quorum) {
@@ -151,7 +155,7 @@ type sharedProber struct {
 	// active has the quorums whose neededRound is neither confirmed nor failed.
 	active []*sharedQuorum
 	// waits is ordered by deadline.
-	waits []*ProbeWait
+	waits []ProbeWait
 	// awaitedRound is the highest round of waits.
 	awaitedRound  ReadRound
 	lastAttemptAt time.Time
@@ -229,7 +233,7 @@ func (s *sharedProber) addWait(wait *ProbeWait, now time.Time) {
 		}
 	}
 	wait.deadline = now.Add(MaxProbeWaitTime)
-	s.waits, s.awaitedRound = append(s.waits, wait), max(s.awaitedRound, wait.round)
+	s.waits, s.awaitedRound = append(s.waits, *wait), max(s.awaitedRound, wait.round)
 	s.hasChanged = s.hasChanged || wait.round <= s.prober.lastRound
 	if wait.isUrgent {
 		// These probes precede the entries of the next iteration, so their responses wait for no disk.
@@ -283,18 +287,27 @@ func (s *sharedProber) advance(now time.Time, hasStartedBatch bool, finish func(
 	if s.hasChanged || len(s.waits) > 0 && !now.Before(s.waits[0].deadline) {
 		s.hasChanged = false
 		s.active = slices.DeleteFunc(s.active, s.updateQuorum)
-		s.waits = slices.DeleteFunc(s.waits, func(wait *ProbeWait) bool {
-			if !wait.isDecided() && now.Before(wait.deadline) {
-				return false
-			}
-			finish(wait.done)
-			return true
-		})
+		s.finishDecidedWaits(now, finish)
 	}
 	if len(s.waits) == 0 {
 		return time.Time{}
 	}
 	return sched.GetEarlier(deadline, s.waits[0].deadline)
+}
+
+func (s *sharedProber) finishDecidedWaits(now time.Time, finish func(done func())) {
+	keptCount := 0
+	for index := range s.waits {
+		if wait := &s.waits[index]; wait.isDecided() || !now.Before(wait.deadline) {
+			finish(wait.done)
+			continue
+		}
+		if keptCount < index {
+			s.waits[keptCount] = s.waits[index]
+		}
+		keptCount++
+	}
+	s.waits = slices.Delete(s.waits, keptCount, len(s.waits))
 }
 
 // updateQuorum publishes what the responses have confirmed, and reports whether q is no longer active.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
 // timer is a replica's state in the timerHeap.
@@ -93,7 +94,7 @@ func (t *timerHeap) expireTimers(now time.Time) {
 			if !t.elections.deferElection(r, now) {
 				r.group.Tick(now)
 			}
-			r.isSteady = false
+			r.isSteady = r.isSteady && raft.IsSteady(r.group) // most timers only announce a commit index
 			r.addToReadyList()
 		}
 	}
