@@ -297,7 +297,7 @@ func TestNotCoordinatorRefusesOnlyLaterChangesOfAConsumer(t *testing.T) {
 				client.receiveResponse(&kmsg.ApiVersionsRequest{})
 
 				client.callAPI(request)
-				consumerKeys := []kmsg.Key{kmsg.OffsetCommit, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.LeaveGroup}
+				consumerKeys := []kmsg.Key{kmsg.OffsetCommit, kmsg.JoinGroup, kmsg.SyncGroup, kmsg.LeaveGroup, kmsg.ConsumerGroupHeartbeat}
 				isRefused := failed.Key() == kmsg.Heartbeat.Int16() && slices.Contains(consumerKeys, kmsg.Key(request.Key()))
 				require.Equal(t, isRefused, h.countEffects() == effectCount)
 			})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -73,6 +74,7 @@ func prepareConsumerHeartbeat(c *connection, received *call, message kmsg.Reques
 }
 
 func (g *groupCall) newHeartbeat(request *kmsg.ConsumerGroupHeartbeatRequest, clientID string) consumergroup.Heartbeat {
+	slices.Sort(request.SubscribedTopicNames) // so that the loop of the shard's leader sorts them in linear time
 	h := consumergroup.Heartbeat{
 		Client: consumergroup.Client{RackID: decodeNullable(request.RackID), RebalanceTimeout: time.Duration(max(request.RebalanceTimeoutMillis, 0)) * time.Millisecond},
 		Subscription: consumergroup.Subscription{

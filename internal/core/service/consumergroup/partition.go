@@ -38,7 +38,12 @@ func containsPartition(sorted []Partition, p Partition) bool {
 }
 
 func haveSameKeys(a, b []Partition) bool {
-	return slices.EqualFunc(a, b, func(x, y Partition) bool { return x.getKey() == y.getKey() })
+	for index := 0; index < len(a) && len(a) == len(b); index++ { // each heartbeat runs it, and slices.EqualFunc would copy the elements
+		if x, y := &a[index], &b[index]; x.Index != y.Index || x.TopicID != y.TopicID {
+			return false
+		}
+	}
+	return len(a) == len(b)
 }
 
 // splitPartitions returns those of partitions that target has, and the others.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +78,39 @@ func TestGroupOfConsumersLosesOnlyUnsubscribedOffsetsUntilItIsEmpty(t *testing.T
 	requireOffsetsAfter(offsetRetention-time.Hour, 1)
 	requireOffsetsAfter(time.Hour, 0)
 	require.Zero(t, f.sizeBytes)
+}
+
+// BenchmarkFullConsumerGroup times the steps on the loop for a group near its size limit.
+func BenchmarkFullConsumerGroup(b *testing.B) {
+	const partitionCount = 60_000
+	for _, memberCount := range []int{1, MaxMemberCount} {
+		f, senders := newMachineFixture(b), make([]Sender, memberCount)
+		target := &consumergroup.Target{Plan: consumergroup.Plan{Number: 1}}
+		for index := range senders {
+			senders[index] = f.joinConsumer(fmt.Sprint(index), consumergroup.Subscription{})
+			target.Members = append(target.Members, consumergroup.MemberTarget{MemberID: senders[index].MemberID})
+		}
+		for index := range partitionCount {
+			member := &target.Members[index%memberCount]
+			member.Partitions = append(member.Partitions, consumergroup.Partition{Index: int32(index), ID: identity.GroupID(index)})
+		}
+		target.Epoch = f.getCurrentGroup().Generation
+		update, emptyState := command{ConsumerUpdate: &consumerUpdate{Group: f.groupName, Term: testTerm, Target: target}}.encode(f.now), f.TakeSnapshot().State()
+		heartbeat := NewConsumerHeartbeat(f.groupName, senders[0], consumergroup.Heartbeat{})
+		b.Run(fmt.Sprintf("members=%d/target and grant", memberCount), func(b *testing.B) {
+			for b.Loop() {
+				require.NoError(b, errors.Join(f.Restore(emptyState), f.Apply(testTerm, update).Err, f.submitRequest(heartbeat)))
+			}
+		})
+		b.Run(fmt.Sprintf("members=%d/steady heartbeat", memberCount), func(b *testing.B) {
+			consumers := f.getCurrentGroup().Consumers
+			heartbeat.Sender.Generation = consumers.FindMember(senders[0].MemberID).Epoch
+			for b.Loop() {
+				needsCommand, err := consumers.NeedsCommand(consumergroup.Sender(heartbeat.Sender), &heartbeat.ConsumerHeartbeat.Heartbeat)
+				if _, readErr := f.Read(&heartbeat); needsCommand || err != nil || readErr != nil {
+					b.Fatal(needsCommand, err, readErr)
+				}
+			}
+		})
+	}
 }

@@ -3,12 +3,14 @@ package coordinator_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -123,4 +125,40 @@ func TestJoinThatSeemsToChangeNothingFollowsAnUncommittedLeave(t *testing.T) {
 	f.executeOnLeader(newConsumerJoin("a"))
 	f.Simulator.RunFor(time.Second)
 	require.Equal(t, 1, f.describeGroup().MemberCount)
+}
+
+// The voters of the shard restart from their stored views, and cannot reach the controller.
+func TestNewLeaderWithAnOldViewKeepsTheTargets(t *testing.T) {
+	staleLeaderCount := 0
+	for seed := range uint64(4) {
+		f := newFixture(t, seed, 12)
+		sender := f.joinConsumer("a", "events")
+		f.WaitUntilBalanced()
+		voters := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *coretest.Node) bool {
+			_, hasController := node.Host.GetStatus(identity.ControllerGroupID)
+			_, hasShard := node.Host.GetStatus(f.shardID)
+			return hasController || !hasShard
+		})
+		if len(voters) < 3 {
+			continue
+		}
+		for _, node := range voters {
+			node.StallQueues(time.Minute, "storage-documents")
+		}
+		f.CreateTopic("events", 1, metadata.TopicSettings{ReplicaCount: 1})
+		f.waitForPartitions(sender, 1)
+		expected := f.describeGroup()
+		for _, node := range f.Nodes {
+			node.Kill()
+		}
+		for _, node := range voters {
+			node.Start()
+		}
+		if _, hasTopic := f.WaitForLeader(f.shardID).Agent.GetView().GetTopic("events"); !hasTopic {
+			staleLeaderCount++
+		}
+		f.Simulator.RunFor(time.Second)
+		require.Equal(t, expected, f.describeGroup())
+	}
+	require.Positive(t, staleLeaderCount)
 }
