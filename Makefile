@@ -6,7 +6,7 @@ S3_PACKAGE ?= seaweedfs=4.18
 S3_PROGRAM ?= weed
 CLIENTS_DIRECTORY := $(CURDIR)/bin/clients
 
-.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-connect test-schema-registry test-monitoring race fuzz model lint lint-go
+.PHONY: FORCE build binaries packages test-packages check test test-simulated test-real-time previous-release install-clients test-clients test-upgrade test-syncs install-s3 test-s3 test-volumes test-peers-kafka test-connect test-flink test-schema-registry test-monitoring race fuzz model lint lint-go
 
 build:
 	CGO_ENABLED=0 go build -o bin/churnlog ./cmd/churnlog
@@ -97,6 +97,11 @@ test-peers-kafka:
 test-connect: build
 	bench/cluster/kafka/install.sh bin/kafka
 	go test -count 1 -timeout 30m -tags clients -run '^TestConnect' ./test/clients
+
+# Needs Maven and Java 17. CI omits it, like test-peers-kafka.
+test-flink: build
+	test/clients/drivers/flink/install "$(CLIENTS_DIRECTORY)"
+	go test -count 1 -timeout 30m -tags clients -run '^TestFlink' ./test/clients
 
 # Needs Karapace on the PATH, so CI omits it.
 test-schema-registry: build

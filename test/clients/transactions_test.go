@@ -109,7 +109,16 @@ func writeInputs(ctx context.Context, producer *kgo.Client, pipelines []*pipelin
 	}
 }
 
-func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
+// pipelineFixture is a cluster in which pipelines receive a continuous input.
+type pipelineFixture struct {
+	*testbed
+	ctx context.Context
+	// waitForOutputs returns once each pipeline has committed some input that follows the call.
+	waitForOutputs func(step string)
+	signalWorkers  func(index int, signal syscall.Signal)
+}
+
+func startPipelines(t *testing.T, workerCount int, clients ...Client) pipelineFixture {
 	t.Parallel()
 	config := newTestConfig(t, "")
 	config.PeerNetwork = proxy.NewNetwork()
@@ -119,16 +128,19 @@ func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, testbed.close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*stepTimeout)
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer cancel()
+	stopTasks := func() {
+		cancel()
+		tasks.Wait()
+	}
+	t.Cleanup(stopTasks)
 
 	var pipelines []*pipeline
 	byOutputTopic := map[string]*pipeline{}
-	for _, client := range listTransactionalClients() {
+	for _, client := range clients {
 		p := &pipeline{client: client, outputKeys: map[int]bool{}}
 		pipelines, byOutputTopic[client.Name+"-output"] = append(pipelines, p), p
 		require.NoError(t, errors.Join(testbed.createTopic(ctx, client.Name), testbed.createTopic(ctx, client.Name+"-output")))
-		for index := range pipelineWorkerCount {
+		for index := range workerCount {
 			tasks.Go(func() { p.runWorker(ctx, testbed, index) })
 		}
 	}
@@ -136,6 +148,7 @@ func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.ConsumeRegex(), kgo.ConsumeTopics("-output$"), kgo.RecordDeliveryTimeout(stepTimeout))
 	require.NoError(t, err)
 	t.Cleanup(observer.Close)
+	t.Cleanup(stopTasks)
 	tasks.Go(func() {
 		for ctx.Err() == nil {
 			observer.PollFetches(ctx).EachRecord(func(record *kgo.Record) { byOutputTopic[record.Topic].recordOutput(record, nil) })
@@ -155,7 +168,12 @@ func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 			p.signalWorker(t, index, signal)
 		}
 	}
+	return pipelineFixture{testbed, ctx, waitForOutputs, signalWorkers}
+}
 
+func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
+	f := startPipelines(t, pipelineWorkerCount, listTransactionalClients()...)
+	testbed, ctx, waitForOutputs, signalWorkers := f.testbed, f.ctx, f.waitForOutputs, f.signalWorkers
 	nodes, operator := testbed.cluster.Nodes, &run{testbed: testbed}
 	waitForOutputs("the start")
 	require.NoError(t, operator.rebuildNode(ctx, nodes[0]))
@@ -174,4 +192,33 @@ func TestClientsTransformEachRecordExactlyOnce(t *testing.T) {
 	time.Sleep(3 * time.Second) // long enough for elections, and below the request timeouts of the clients
 	require.NoError(t, nodes[2].Signal(syscall.SIGCONT))
 	waitForOutputs("a crash of workers and a pause of a node")
+}
+
+// The job has one process, so nothing is committed while that is paused.
+func TestFlinkTransformsEachRecordExactlyOnce(t *testing.T) {
+	f := startPipelines(t, 1, Client{Name: "flink", command: []string{
+		"java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-cp", "flink:flink/*", "FlinkTransformer",
+	}})
+	nodes, operator := f.cluster.Nodes, &run{testbed: f.testbed}
+	f.waitForOutputs("the start")
+	require.NoError(t, operator.rebuildNode(f.ctx, nodes[0]))
+	f.waitForOutputs("a rebuild")
+	for index, node := range nodes {
+		f.setIsolation(index, true)
+		f.waitForOutputs("the isolation of a node")
+		f.setIsolation(index, false)
+		require.NoError(t, node.WaitUntilReady(f.ctx))
+	}
+	f.signalWorkers(0, syscall.SIGKILL)
+	nodes[1].Kill()
+	f.waitForOutputs("a crash of the job and of a node")
+	require.NoError(t, operator.startNode(f.ctx, nodes[1]))
+	f.signalWorkers(0, syscall.SIGSTOP)
+	require.NoError(t, operator.rebuildNode(f.ctx, nodes[3]))
+	require.NoError(t, nodes[2].Signal(syscall.SIGSTOP))
+	f.signalWorkers(0, syscall.SIGCONT)
+	time.Sleep(3 * time.Second) // long enough for elections
+	f.signalWorkers(0, syscall.SIGKILL)
+	require.NoError(t, nodes[2].Signal(syscall.SIGCONT))
+	f.waitForOutputs("a pause and a crash of the job, and a pause of a node")
 }
