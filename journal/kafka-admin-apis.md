@@ -60,7 +60,8 @@ a second revocation path and leave a leaked password in use. Kafka requires only
 
 ## What the clients' suites found
 
-The counts are in docs/kafka-compatibility.md. Two failures were faults of churnlog:
+The current counts are in docs/kafka-compatibility.md. kafka-go 0.4.51 ran only before transactions, ACLs, compaction and these APIs: 118 subtests passed, 17 failed
+and 7 skipped themselves. In that first run, two failures were faults of churnlog:
 
 - librdkafka 0057: Metadata reported an illegal topic name as unknown, so the producer kept its records and waited.
 - kafka-go gives DeleteTopics 750 ms, and a leader noticed a deletion only at its next check, up to 1 s later. It now seals when
@@ -76,3 +77,8 @@ Automatic topic creation was then the largest gap: 49 librdkafka files and 42 ka
 - `kafka-reassign-partitions.sh --verify` deletes the throttles of each broker, and failed on the refusal.
 
 An earlier run counted file 0098 as passed, although it skips itself without RapidJSON.
+
+## A schema registry
+
+Karapace 6.2.4 ran from its source, with Apache's `avro` package instead of its own fork and without its Go library for formatting Protobuf. So only Avro is tested.
+Its reader uses a group named `karapace-autogenerated-*`. Without an ACL for that prefix it logs no error, and each registration waits forever.
