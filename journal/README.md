@@ -88,6 +88,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Kafka's admin APIs](kafka-admin-apis.md)
 - [Automatic creation, cluster defaults and the settings of records](kafka-settings.md)
 - [A Fetch costs what has changed](fetch-sessions.md)
+- [Reads in the consumer's zone](same-zone-reads.md)
 - [Moving clients without their noticing](handover.md)
 - [Forwarding requests to the leader](forwarding.md)
 - [How long requests wait for a leader transfer](request-hold.md)

@@ -12,7 +12,7 @@ with the retention. No tuning removes that. With old segments in an object store
 | Timeouts | No progress for 10 s (60 s for uploads), checked by a loop timer | A deadline per request: no value suits both 64 MiB on a slow link and a hung connection. |
 | Reading a segment for its upload | Twice, in chunks: for the digest, which is part of the key, and for the body | Once into memory: four uploads would hold 256 MiB. |
 | A read that misses the cache | Returns an error that can notify; the caller repeats it | Blocking: one slow object would hold a read queue, and with it other partitions. |
-| Uploads per command | Up to four segments | One: a single busy partition could use only one of the node's four uploads. |
+| Uploads per command | All that have finished in order | One: a single busy partition could run only one upload at a time. |
 | Bound on a node's tail | Above 1 GiB of active segments, the largest roll until all fit | A fixed share per replica: idle partitions would make the objects of busy ones small. |
 | The same, for rolled segments | The default local retention shrinks to the time in which the node appends 2 GiB | Overriding a retention that the topic sets: its owner wants those reads local. |
 | A shorter copy at a drain | None | A roll and upload at each move: the list would grow with churn, and an upload is slower than the copy that it saves. |
@@ -97,6 +97,31 @@ sync and unlink a file on the shared disk, while the short local run may defer i
 
 Twelve nodes with 17 replicas each, 6,000 appends/s and the default local retention, in memory on a busy machine, drained in 0.7 to 2.1 s. They were balanced 1.7 to 5.3 s after the join, and once 8.2 s.
 
+## Uploads that keep up
+
+On 120 machines, the hottest partition deleted no local segment for four and a half minutes. The run kept no trace of why. Two simulated cases reproduce such a backlog, and the store's single endpoint, which took about 170 MB/s, may have added to it.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A leader change every 2 s, and uploads of 8 s | No segment in 16 s: a handover canceled all four uploads of a step | All eight |
+| 100 slow partitions that need eight uploads at a time, with limits of 1.5 MB | 3.5 MB after 50 s | Under 2.25 MB |
+
+| Option | Verdict |
+| --- | --- |
+| A former leader finishes its running uploads, and sends the command to the leader | Chosen. The leader compares the store, the generation and the pause with its own, because the sender may have been stopped for any time. |
+| It proposes through the router | Rejected for that reason. |
+| Followers upload in turn | Rejected: commits are ordered, so each replica would wait for the others, and need a timeout to take over. |
+| A window of eight per partition, each committed after its predecessors; 32 uploads or 512 MiB per node | Chosen. By calculation, 5,000 replicas at 100 MB/s need 35 uploads a second, and four at a time gave about 30 at 30 ms per request. |
+| Reading `store-id` at most every 100 ms | Tried and removed: it limited a partition to 80 segments a second. Waiting uploads still share one request. |
+| The largest active segments roll until the others fit | Chosen. With the former common threshold, segments that grow alike rolled together, at half the size. |
+| One object for many partitions | Not built. It would cut the 1,000 writes per GB of the slowest shape, but deletion would have to count references. |
+
+An upload hashed its bytes three times with SHA-256. The two later passes only compare, and now use XXH64. In a profile, SHA-256 is then 11% of the node's time and XXH64 5%, so the change saves about 15%.
+Two alternating runs of 490 MB gave 9.2 and 7.0 s per GB before, and 4.7 and 6.3 after, on a machine too busy to say more. Both reads of a synced file already bypass the page cache, and a segment of up to 2 MiB is read once.
+
+Four nodes with 5,008 replicas each ran with a tenth of the default limits and 10 MB/s each, with skewed keys, on a machine with a load of 80. A node held 519 MiB. It drained in 25 s, and was balanced 38 s after
+its return. The number of moves set both times. A GB took 1,871 writes, or 187 at full scale.
+
 ## The size of the list
 
 A remote segment takes 51 bytes of the partition's state, so 100,000 take 5.1 MB and 20 ms to encode. Each upload is followed by a checkpoint on every replica.
@@ -145,4 +170,14 @@ The store alone gave 330 to 720 MB/s.
 
 The first benchmark appended within a second, while a new partition still has small segments. That mistake showed that a prefetch of one segment is too short.
 With 400 partitions, a Fetch read each position with several sizes. Each size queued a miss, and the later ones pinned consumed chunks for 5 s.
-Many partitions reach 50 to 73% of the store's rate there, against an aim of 80%. The node then uses 2.3 to 2.8 s of CPU time per GB. A quiet machine is not measured.
+Many partitions reached 50 to 73% of the store's rate there, against an aim of 80%. The node then uses 2.3 to 2.8 s of CPU time per GB.
+
+On a busy machine, that ratio mostly compares CPU times. With 200 ms per request, the store is the limit instead, at 143 to 155 MB/s:
+
+| Partitions | Of the store's rate | Loaded per byte read | With at most 40 MiB of unfinished loads |
+| --- | --- | --- | --- |
+| 16 | 103% | 1.00 | Not run |
+| 100 | 102% | 1.00 | 101%, 1.00 |
+| 400 | 69% | 1.48 | 97%, 1.00 |
+
+Misses had reserved the whole cache while only 32 MiB could load, and so evicted the partly read chunks of the other readers.

@@ -327,7 +327,7 @@ func (c *Core) Start() error {
 		Host:      c.Host,
 		Cluster:   c.Agent,
 	})
-	c.ZoneReads = zoneread.NewService(zoneread.Config{Loop: environment.Loop, Host: c.Host, Cluster: c.Agent, ReadPartitions: c.Router.Read})
+	c.ZoneReads = zoneread.NewService(zoneread.Config{Loop: environment.Loop, Host: c.Host, Cluster: c.Agent, Router: c.Router, Random: environment.Random})
 	c.Verifier = verify.NewService(verify.Config{
 		Loop:      environment.Loop,
 		Scheduler: environment.Scheduler,

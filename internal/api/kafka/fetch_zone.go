@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka/clientprofile"
 	"github.com/churnlog/churnlog/internal/api/kafka/fetchsession"
 	"github.com/churnlog/churnlog/internal/api/kafka/handover"
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
@@ -22,6 +23,11 @@ import (
 type ZoneReads interface {
 	Read(reads []zoneread.Read, done func())
 	ChooseFollowers(redirections []zoneread.Redirection, rack string, needsNewTerm bool)
+}
+
+// HandleReaderArrival shortens the polls that lack a partition for which its leader has sent a client here. It is called on the core loop.
+func (s *Server) HandleReaderArrival(groupID identity.GroupID) {
+	s.HandleLeaderChange(groupID, s.config.Cluster.GetNodeID())
 }
 
 // zoneFetch is the part of a fetch with a rack.

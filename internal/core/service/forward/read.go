@@ -59,12 +59,12 @@ type Read struct {
 
 	FoundOffset, FoundMillis int64
 
-	// AppliedIndex is the leader's at Offsets.
-	AppliedIndex raft.Index
+	// AppliedIndex and CleanedOffset are the leader's at Offsets.
+	AppliedIndex  raft.Index
+	CleanedOffset int64
 
-	generation    raft.Generation // of Reader
-	cleanedOffset int64           // of the leader
-	destination   destination
+	generation  raft.Generation // of Reader
+	destination destination
 	// skipsLocalCopy is set once the leader has reported a compaction that Reader lacks.
 	skipsLocalCopy bool
 }
@@ -193,11 +193,11 @@ func (o *readOperation) handleResults(reads []*Read, results []readResult, maxBy
 // LacksCompaction reports whether local may have a record at Offset that the leader has removed. A consumer that read
 // such a value from a replica that was away could find its tombstone expired, and keep a deleted key.
 func (r *Read) LacksCompaction(local *partition.Reader) bool {
-	return max(r.Offset, local.GetCleanedOffset()) < r.cleanedOffset
+	return max(r.Offset, local.GetCleanedOffset()) < r.CleanedOffset
 }
 
 func (r *Read) setResult(result *readResult) {
-	r.Err, r.Leader, r.AppliedIndex, r.cleanedOffset = decodeError(result.Err), result.Leader, result.AppliedIndex, result.CleanedOffset
+	r.Err, r.Leader, r.AppliedIndex, r.CleanedOffset = decodeError(result.Err), result.Leader, result.AppliedIndex, result.CleanedOffset
 	r.Offsets, r.Aborted, r.WithheldBytes = result.getOffsets(), result.Aborted, result.WithheldBytes
 	r.Batches, r.FoundOffset, r.FoundMillis = result.Batches, result.FoundOffset, result.FoundMillis
 	if r.Err == nil && r.Reader != nil && r.generation != r.Leader.Term.GetGeneration() {

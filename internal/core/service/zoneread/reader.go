@@ -48,7 +48,8 @@ func (r *Read) GetOffsets() partition.Offsets {
 
 // Reader serves the reads of one node.
 type Reader struct {
-	config *Config
+	config  *Config
+	mirrors map[identity.NodeID]*mirror
 	// laggingUntil has the groups with a recent applyTimeout.
 	laggingUntil map[identity.GroupID]time.Time
 	pruneAt      time.Time
@@ -67,19 +68,59 @@ type operation struct {
 
 // Read calls done when every element of reads, which is not empty, has its outcome.
 func (r *Reader) Read(reads []Read, done func()) {
-	queries := make([]forward.Read, len(reads))
+	readsByLeader := map[identity.NodeID][]*Read{}
 	for index := range reads {
-		queries[index].Query = reads[index].Query
-		queries[index].FollowerID = r.config.Cluster.GetNodeID()
+		leaderID := r.config.Cluster.GetLeader(reads[index].GroupID).NodeID
+		readsByLeader[leaderID] = append(readsByLeader[leaderID], &reads[index])
 	}
-	r.config.ReadPartitions(queries, func() {
-		o := &operation{reader: r, deadline: r.config.Loop.Now().Add(applyTimeout), done: done}
+	sched.RunForEach(slices.Sorted(maps.Keys(readsByLeader)), func(_ int, leaderID identity.NodeID, finish func()) {
+		if m := r.ensureMirror(leaderID); m == nil || m.hasFailed {
+			r.queryLeaders(readsByLeader[leaderID], finish)
+		} else {
+			m.confirmReads(readsByLeader[leaderID], func(unconfirmed []*Read) { r.queryLeaders(unconfirmed, finish) })
+		}
+	}, func() {
+		o := &operation{reader: r, waiting: make([]*Read, 0, len(reads)), deadline: r.config.Loop.Now().Add(applyTimeout), done: done}
 		for index := range reads {
-			if reads[index] = (Read{Read: queries[index]}); reads[index].Err == nil {
+			if reads[index].Err == nil {
 				o.waiting = append(o.waiting, &reads[index])
 			}
 		}
 		o.checkReplicas()
+	})
+}
+
+// ensureMirror returns nil unless leaderID is another node.
+func (r *Reader) ensureMirror(leaderID identity.NodeID) *mirror {
+	nodeID := r.config.Cluster.GetNodeID()
+	if r.mirrors[leaderID] == nil && leaderID != 0 && leaderID != nodeID {
+		m := &mirror{config: r.config, leaderID: leaderID, request: roundRequest{FollowerID: nodeID, ID: r.config.Random.Uint64()}, states: map[identity.GroupID]groupState{}}
+		m.forget = func() {
+			if r.mirrors[leaderID] == m {
+				delete(r.mirrors, leaderID)
+			}
+		}
+		r.mirrors[leaderID], m.expiry = m, r.config.Loop.PostAfter(mirrorLifetime, m.forget)
+	}
+	return r.mirrors[leaderID]
+}
+
+// queryLeaders confirms each of reads by itself, and looks for its leader if necessary.
+func (r *Reader) queryLeaders(reads []*Read, done func()) {
+	if len(reads) == 0 {
+		done()
+		return
+	}
+	queries := make([]forward.Read, len(reads))
+	for index, read := range reads {
+		queries[index].Query = read.Query
+		queries[index].FollowerID = r.config.Cluster.GetNodeID()
+	}
+	r.config.Router.Read(queries, func() {
+		for index, read := range reads {
+			read.Read = queries[index]
+		}
+		done()
 	})
 }
 

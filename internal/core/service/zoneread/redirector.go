@@ -9,6 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// maxRenewalCount bounds the elections that one check starts.
 	maxRenewalCount = 128
 )
+
+// arrivalMethod tells a follower that a client is about to add these groups to its requests.
+var arrivalMethod = forward.Method[[]identity.GroupID, struct{}]{Name: "zoneread.arrival"}
 
 // Redirection is the choice of a follower for one partition.
 type Redirection struct {
@@ -41,7 +45,7 @@ type Redirector struct {
 // ChooseFollowers sets the outcomes for a client in rack, which is not the zone of this node.
 // needsNewTerm means that the client would otherwise stay with a failed follower.
 func (r *Redirector) ChooseFollowers(redirections []Redirection, rack string, needsNewTerm bool) {
-	view := r.config.Cluster.GetView()
+	view, groupsByNode := r.config.Cluster.GetView(), map[identity.NodeID][]identity.GroupID{}
 	for index := range redirections {
 		chosen := &redirections[index]
 		group, _ := view.GetGroup(chosen.GroupID)
@@ -55,6 +59,7 @@ func (r *Redirector) ChooseFollowers(redirections []Redirection, rack string, ne
 		}
 		// All readers of a partition share a follower, and with it the cache and the prompt commits.
 		chosen.NodeID, chosen.Term = followers[uint64(chosen.GroupID)%uint64(len(followers))].Member.NodeID, term
+		groupsByNode[chosen.NodeID] = append(groupsByNode[chosen.NodeID], chosen.GroupID)
 		if needsNewTerm {
 			if r.redirectedTerms[chosen.NodeID] == nil {
 				r.redirectedTerms[chosen.NodeID] = map[identity.GroupID]raft.Term{}
@@ -62,6 +67,9 @@ func (r *Redirector) ChooseFollowers(redirections []Redirection, rack string, ne
 			r.redirectedTerms[chosen.NodeID][chosen.GroupID] = term
 			r.trigger.ScheduleAfter(checkInterval)
 		}
+	}
+	for _, nodeID := range slices.Sorted(maps.Keys(groupsByNode)) {
+		arrivalMethod.Call(r.config.Router, nodeID, groupsByNode[nodeID], roundTimeout, func(struct{}, error) {}) // a loss only delays the client
 	}
 }
 

@@ -88,6 +88,34 @@ func TestFollowerThatLacksAnAcknowledgedRecordLeavesItToTheLeader(t *testing.T) 
 	}
 }
 
+func TestRoundsOfAMirrorReplaceTheQueriesOfEachPartition(t *testing.T) {
+	f := newFixture(t)
+	for offset := range int64(20) { // several mirrors expire meanwhile
+		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
+		for range 2 {
+			require.Equal(t, offset+1, f.readAtFollower(offset).GetOffsets().End)
+			f.Simulator.RunFor(7 * time.Second)
+		}
+	}
+	require.Zero(t, f.follower.Router.GetStats().ForwardedReadCount)
+}
+
+func TestMirrorOfALeaderWithoutAQuorumConfirmsNoRead(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.leader.Append(f.groupID, "first").Err)
+	require.NotNil(t, f.readAtFollower(0).Reader)
+	f.leader.Transport.SetReceiver(discardingReceiver{f.leader.Host})
+	require.Error(t, f.readAtFollower(1).Err)
+}
+
+func TestFollowerLearnsThatAClientIsSentToIt(t *testing.T) {
+	f := newFixture(t)
+	var arrivedID identity.GroupID
+	f.follower.ZoneReads.SetArrivalObserver(func(groupID identity.GroupID) { arrivedID = groupID })
+	f.chooseFollower(f.follower.Config.Zone, false)
+	f.WaitUntil("the follower is told", func() bool { return arrivedID == f.groupID })
+}
+
 func TestIsolatedFollowerServesNothing(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.leader.Append(f.groupID, "value").Err)
