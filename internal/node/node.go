@@ -252,6 +252,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 	})
 	n.loop.Post(func() {
 		n.core.Agent.SetLeaderObserver(server.HandleLeaderChange)
+		n.core.ZoneReads.SetArrivalObserver(server.HandleReaderArrival)
 		n.core.Health.Sensors.SampleClients = server.SampleClients
 		n.core.Host.GetStallBalancer().SetExemption(server.HasHintlessClients)
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/core/data/partition"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
+	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/service/forward"
 )
 
@@ -50,9 +51,18 @@ func (r *Read) GetOffsets() partition.Offsets {
 type Reader struct {
 	config  *Config
 	mirrors map[identity.NodeID]*mirror
+	// attachments has the result of the last attachReplica, until the replica is deleted or changes its leader. It saves
+	// the reads at the end of an unchanged partition the cache misses of its status.
+	attachments map[identity.GroupID]attachment
 	// laggingUntil has the groups with a recent applyTimeout.
 	laggingUntil map[identity.GroupID]time.Time
 	pruneAt      time.Time
+}
+
+type attachment struct {
+	reader       *partition.Reader
+	leader       replica.Leader
+	appliedIndex raft.Index
 }
 
 // operation is one call of Reader.Read, after the leaders have answered.
@@ -160,6 +170,10 @@ func (o *operation) checkReplicas() {
 // attachReplica sets read.Reader if the replica has the record at read.Offset, or all that the leader had applied.
 // Otherwise it reports whether further entries can change that.
 func (r *Reader) attachReplica(read *Read) (isBehind bool) {
+	if last := r.attachments[read.GroupID]; last.leader == read.Leader && last.appliedIndex == read.AppliedIndex && read.Offset == read.Offsets.End {
+		read.Reader, read.Local = last.reader, replica.Read{GroupID: read.GroupID, Leader: last.leader, AppliedIndex: last.appliedIndex}
+		return false
+	}
 	status, _ := r.config.Host.GetStatus(read.GroupID)
 	local := partition.GetReader(status.Machine)
 	if local == nil || status.IsRecovering || status.IsSealed || status.Term.GetGeneration() != read.Leader.Term.GetGeneration() {
@@ -174,7 +188,7 @@ func (r *Reader) attachReplica(read *Read) (isBehind bool) {
 	if !hasRecord && status.AppliedIndex < read.AppliedIndex {
 		return true
 	}
-	read.Reader = local
+	read.Reader, r.attachments[read.GroupID] = local, attachment{local, status.Leader, status.AppliedIndex}
 	return false
 }
 

@@ -44,14 +44,19 @@ type Service struct {
 // NewService returns a Service that observes config.Host.
 func NewService(config Config) *Service {
 	s := &Service{
-		Reader:     Reader{config: &config, mirrors: map[identity.NodeID]*mirror{}, laggingUntil: map[identity.GroupID]time.Time{}},
+		Reader: Reader{
+			config: &config, attachments: map[identity.GroupID]attachment{}, mirrors: map[identity.NodeID]*mirror{}, laggingUntil: map[identity.GroupID]time.Time{},
+		},
 		Redirector: Redirector{config: &config, redirectedTerms: map[identity.NodeID]map[identity.GroupID]raft.Term{}, changedGroups: map[identity.GroupID]bool{}},
 		publisher:  publisher{config: &config, subscriptions: map[identity.NodeID]*subscription{}},
 	}
 	roundMethod.Handle(config.Router, s.publisher.handleRound)
 	arrivalMethod.Handle(config.Router, s.handleArrival)
 	s.trigger = sched.NewTrigger(config.Loop, s.checkFollowers)
-	config.Host.AddObserver(s.observeGroup)
+	config.Host.AddObserver(func(groupID identity.GroupID) {
+		delete(s.attachments, groupID)
+		s.observeGroup(groupID)
+	})
 	return s
 }
 

@@ -116,6 +116,20 @@ func TestFollowerLearnsThatAClientIsSentToIt(t *testing.T) {
 	f.WaitUntil("the follower is told", func() bool { return arrivedID == f.groupID })
 }
 
+func TestReadThatArrivesDuringARoundWaitsForTheNextOne(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	f := newFixture(t)
+	require.NotNil(t, f.readAtFollower(0).Reader)
+	f.follower.SetDelay(delay)
+	for offset := range int64(30) { // the append follows the start of the earlier read by every part of a round
+		earlier := []zoneread.Read{{Read: forward.Read{Query: forward.Query{GroupID: f.groupID}}}}
+		f.follower.Loop.Post(func() { f.follower.ZoneReads.Read(earlier, func() {}) })
+		f.Simulator.RunFor(time.Duration(offset) * delay / 10)
+		require.NoError(t, f.leader.Append(f.groupID, "value").Err)
+		require.Equal(t, offset+1, f.readAtFollower(offset).Offsets.End)
+	}
+}
+
 func TestIsolatedFollowerServesNothing(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.leader.Append(f.groupID, "value").Err)
