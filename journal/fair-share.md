@@ -1,1 +1,58 @@
 # Quotas, and a fair share under overload
+
+## Problem
+
+Forty clients offered 400 MB/s to one topic on six nodes that shared three cores and a disk. The p50 of a quiet topic rose from 16 ms to 130-365 ms, mostly in `wal_sync`.
+Admission already served partitions in turn, but the queue was behind it: in the WAL, the links and the disk, none of which has priorities.
+
+## Fair share
+
+The rejected options were judged by reasoning, and not built.
+
+| Option | Verdict |
+| --- | --- |
+| Weighted turns in the admission queue | They reorder only what waits there, and cover neither reads nor small requests that saturate the loops. |
+| A window of bytes in flight | It cannot go below one request per node, which still saturates a shared disk. A slow client or a partition without a quorum holds it. |
+| Limit whenever a quiet tenant is slower than usual | Any new load that the node can serve raises that latency, and would be cut. |
+| **Limit the rate once megabytes queue and quiet tenants are slow** | Chosen. It costs the busy tenants throughput, so one user's own topics get a looser target. |
+
+A client with a backlog looks the same whether its demand is above the capacity or just above the limit. A limit can therefore outlast its cause. Three rules prevent that:
+
+| Rule | Without it |
+| --- | --- |
+| Busy tenants keep 1.25 times the usual rate | The usual load could stay limited after a burst. |
+| A limit that does not lower the latency by a third ends, with a backoff | A slow disk would halve the throughput. |
+| The usual latency follows what the minimum rate achieves | The backlog of one attempt looked like overload to the next: in the model, a p99 of 2.8 s at half of the capacity. |
+
+In the queueing model of `scheduler_test.go`, with a usual p99 of 8.0 ms and four times the capacity offered:
+
+| Target | Slow requests allowed | Quiet p99, ms | Utilization |
+| --- | --- | --- | --- |
+| Twice the usual, plus 5 ms | 5% | 27.5 | 0.89 |
+| The same | 1% | 20.8 | 0.83 |
+| **1.5 times, plus 3 ms** | 1% | 15.1 | 0.85 |
+
+On 12 machines, overloaded nodes sent 500 to 650 MB/s of Fetch responses while they appended 39 MB/s, with 470 new connections a second. franz-go probably discarded responses at each
+leader change. A new connection to an overloaded node now starts at 64 KiB and doubles. Its effect on those machines was not measured separately.
+
+**Disks are not divided.** In `make test-volumes`, an unthrottled producer brought all disks to 93% or more. The slowest 1% of another topic's appends spent 49 ms in a node, but its p99 was 362 ms at the client,
+and its worst delay 0.8, 1.2 and 6.4 s in three runs. The cause is probably the disk limit, which refuses every topic of a node, and the client's backoff.
+
+## Quotas
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Where a Produce request waits | Before it is read | Delaying the response: 40 connections with 1 MB each at 1 MB/s exceed every request timeout. |
+| A new connection | Waits up to 5 s for the debt | A free first request lets short-lived producers exceed the quota. |
+| A batch for another leader | Refunded | It would count on both nodes. |
+| A throttled Fetch | Waits as a long poll, and responses have half a second of the quota | An immediate empty response makes a client spin that ignores the throttle time. |
+
+Each client appended and read 10.4 MB on one partition, during which one node was rebuilt, without an error or a duplicate. The rates include the initial burst.
+
+| Client | Appended, at a quota of 130 kB/s | Read, at 120 kB/s |
+| --- | --- | --- |
+| Java | 131 | 122 |
+| franz-go | 139 | 128 |
+| librdkafka, with and without idempotence | 137, 139 | 126, 128 |
+
+Without a quota or an overload, the checks and the accounting took 0.8% of the samples in one CPU profile of a node at 20,000 appends/s of 100 bytes with three readers.

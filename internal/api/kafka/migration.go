@@ -53,6 +53,9 @@ func (s *Server) MigrateClients(ctx context.Context) {
 	var dismissals sync.WaitGroup
 	var hasForwardedClient atomic.Bool
 	s.shards.visitConnections(func(c *connection) {
+		if c.throttle.isHolding {
+			c.reader.Wake() // see holdRequest
+		}
 		if c.handover.Producer.IsForwarded() || c.handover.Poller.IsForwarded() {
 			hasForwardedClient.Store(true)
 		}
