@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,10 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
+
+// heapReadingCount readings have a minimum without pooled buffers. It takes two collections to empty a
+// sync.Pool, and any frame of a peer between them keeps a TLS buffer of 264 kB.
+const heapReadingCount = 6
 
 var quantitiesByMetric = map[string]Quantity{
 	"churnlog_wal_retained_bytes":   walRetainedBytes,
@@ -109,20 +114,21 @@ func (s sample) addLocalState(local admin.LocalReplicas) {
 
 // addHeap reads the size that a heap profile records right after its garbage collection.
 // The metric would include the garbage of writing that profile.
-func (s sample) addHeap(ctx context.Context, node *devcluster.Node) (err error) {
-	var page string
-	// The second collection empties every sync.Pool.
-	for range 2 {
-		if page, err = fetchPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1"); err != nil {
+func (s sample) addHeap(ctx context.Context, node *devcluster.Node) error {
+	var sizes []int64
+	for range heapReadingCount {
+		page, err := fetchPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1")
+		if err != nil {
 			return err
 		}
+		var sizeBytes int64
+		_, text, _ := strings.Cut(page, "# HeapAlloc = ")
+		if _, err := fmt.Sscan(text, &sizeBytes); err != nil {
+			return fmt.Errorf("parse the heap profile: %w", err)
+		}
+		sizes = append(sizes, sizeBytes)
 	}
-	var sizeBytes int64
-	_, text, _ := strings.Cut(page, "# HeapAlloc = ")
-	if _, err := fmt.Sscan(text, &sizeBytes); err != nil {
-		return fmt.Errorf("parse the heap profile: %w", err)
-	}
-	s[heapBytes] += sizeBytes
+	s[heapBytes] += slices.Min(sizes)
 	return nil
 }
 
