@@ -57,10 +57,10 @@ func (s *soleReplicas) isSoleVoter(groupID identity.GroupID) bool {
 // updateCommit reports whether it has replaced soleCommits.latest.
 func (s *soleReplicas) updateCommit() (hasChanged bool) {
 	next := s.soleCommits
-	if view := s.GetView(); view == nil || !view.HasSoleVoters() {
+	if view := s.GetView(); view == nil {
 		return false
 	}
-	for group := range s.GetView().GroupsOnNode(s.GetNodeID()) {
+	for group := range s.GetView().SoleVoterGroupsOnNode(s.GetNodeID()) {
 		if !s.isSoleVoter(group.ID) {
 			continue
 		}
@@ -109,11 +109,8 @@ func (s *soleReplicas) isInCurrentGeneration(groupID identity.GroupID, term raft
 }
 
 func (s *soleReplicas) hasOutdatedReplica() bool {
-	if !s.GetView().HasSoleVoters() {
-		return false
-	}
-	for group := range s.GetView().GroupsOnNode(s.GetNodeID()) {
-		if len(group.Voters) == 1 && s.isOutdated(group.ID) {
+	for group := range s.GetView().SoleVoterGroupsOnNode(s.GetNodeID()) {
+		if s.isOutdated(group.ID) {
 			return true
 		}
 	}
@@ -127,8 +124,8 @@ func (s *soleReplicas) lacksSoleData() bool {
 	if !view.HasSoleVoters() {
 		return false
 	}
-	for group := range view.GroupsOnNode(nodeID) {
-		isSoleHost := s.isSoleVoter(group.ID) || len(group.Voters) == 1 && group.Move.Add.NodeID == nodeID && !group.Move.Remove.IsZero()
+	for group := range view.SoleVoterGroupsOnNode(nodeID) {
+		isSoleHost := s.isSoleVoter(group.ID) || group.Move.Add.NodeID == nodeID && !group.Move.Remove.IsZero()
 		if status, _ := s.host.GetStatus(group.ID); isSoleHost && !group.IsCreating && status.LastPosition.Index == 0 {
 			return true
 		}

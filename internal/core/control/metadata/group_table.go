@@ -14,13 +14,13 @@ type groupTable struct {
 
 	groupsByNode       table[nodeGroupKey, struct{}]
 	movesByNode        table[nodeGroupKey, struct{}]
+	soleVotersByNode   table[nodeGroupKey, struct{}]
 	replicaIDs         table[identity.ReplicaID, struct{}]
 	nodeReplicaCounts  table[identity.NodeID, int]
 	topicGroupCounts   table[identity.Token, int]
 	changes            changeLog
 	creatingGroupCount int
 	movingGroupCount   int
-	soleVoterCount     int
 }
 
 type nodeGroupKey struct {
@@ -37,6 +37,7 @@ func newGroupTable() groupTable {
 		changes:           changeLog{{isInitial: true}},
 		groupsByNode:      newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
 		movesByNode:       newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
+		soleVotersByNode:  newTable[nodeGroupKey, struct{}](nodeGroupKey.isLess),
 		replicaIDs:        newTable[identity.ReplicaID, struct{}](cmp.Less),
 		nodeReplicaCounts: newTable[identity.NodeID, int](cmp.Less),
 		topicGroupCounts:  newTable[identity.Token, int](isTokenLess),
@@ -47,6 +48,7 @@ func (t *groupTable) cloneGroups() groupTable {
 	next := *t
 	next.groups, next.groupsByNode, next.movesByNode, next.replicaIDs = t.groups.Clone(), t.groupsByNode.clone(), t.movesByNode.clone(), t.replicaIDs.clone()
 	next.nodeReplicaCounts, next.topicGroupCounts, next.changes = t.nodeReplicaCounts.clone(), t.topicGroupCounts.clone(), t.changes.newSuccessor()
+	next.soleVotersByNode = t.soleVotersByNode.clone()
 	return next
 }
 
@@ -108,7 +110,12 @@ func (t *groupTable) MovesOnNode(id identity.NodeID) iter.Seq[Group] {
 }
 
 // HasSoleVoters reports whether any group has only one voter.
-func (t *groupTable) HasSoleVoters() bool { return t.soleVoterCount > 0 }
+func (t *groupTable) HasSoleVoters() bool { return t.soleVotersByNode.tree.Len() > 0 }
+
+// SoleVoterGroupsOnNode is GroupsOnNode for the groups that have only one voter.
+func (t *groupTable) SoleVoterGroupsOnNode(id identity.NodeID) iter.Seq[Group] {
+	return t.iterateGroupsOfNode(t.soleVotersByNode, id)
+}
 
 // CountReplicas returns the number of groups that GroupsOnNode yields.
 func (t *groupTable) CountReplicas(id identity.NodeID) int {
@@ -139,6 +146,9 @@ func (t *groupTable) indexGroup(id identity.GroupID, previous, next Group) {
 	t.countGroupState(previous, -1)
 	t.countGroupState(next, 1)
 	for member := range previous.Members() {
+		if len(previous.Voters) == 1 {
+			t.soleVotersByNode.delete(nodeGroupKey{member.NodeID, id})
+		}
 		if previous.isMovedMember(member) && !next.isMovedMember(member) {
 			t.movesByNode.delete(nodeGroupKey{member.NodeID, id})
 		}
@@ -149,6 +159,9 @@ func (t *groupTable) indexGroup(id identity.GroupID, previous, next Group) {
 		}
 	}
 	for member := range next.Members() {
+		if len(next.Voters) == 1 {
+			t.soleVotersByNode.put(nodeGroupKey{member.NodeID, id}, struct{}{})
+		}
 		if next.isMovedMember(member) && !previous.isMovedMember(member) {
 			t.movesByNode.put(nodeGroupKey{member.NodeID, id}, struct{}{})
 		}
@@ -163,9 +176,6 @@ func (t *groupTable) indexGroup(id identity.GroupID, previous, next Group) {
 func (t *groupTable) countGroupState(group Group, delta int) {
 	if group.IsCreating {
 		t.creatingGroupCount += delta
-	}
-	if len(group.Voters) == 1 {
-		t.soleVoterCount += delta
 	}
 	if group.IsMoving() {
 		t.movingGroupCount += delta

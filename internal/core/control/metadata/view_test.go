@@ -64,6 +64,8 @@ func requireConsistent(t *testing.T, v *View) {
 	for node := range v.Nodes() {
 		require.Equal(t, groupsByNode[node.ID], slices.Collect(v.GroupsOnNode(node.ID)))
 		require.Len(t, groupsByNode[node.ID], v.CountReplicas(node.ID))
+		hasSeveralVoters := func(group Group) bool { return len(group.Voters) > 1 }
+		require.ElementsMatch(t, slices.DeleteFunc(slices.Clone(groupsByNode[node.ID]), hasSeveralVoters), slices.Collect(v.SoleVoterGroupsOnNode(node.ID)))
 		require.True(t, node.State == NodeRemoving || reflect.DeepEqual(v.FindNodes(node.Name)[0], node))
 		brokerIDs[node.BrokerID] = true
 		if node.State == NodeActive {
