@@ -5,12 +5,14 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
+	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
@@ -53,8 +55,9 @@ type scrubber struct {
 	cursor           scrubCursor
 	unsavedStepCount int
 
+	// buffers lets the collector free the buffer during the pauses, which are most of a pass.
+	buffers sync.Pool
 	// The remaining fields are zero between passes.
-	buffer   []byte
 	pause    time.Duration      // after each read
 	groupIDs []identity.GroupID // not yet begun
 	machine  statemachine.Machine
@@ -89,7 +92,7 @@ func (s *scrubber) getCursorPath() string {
 
 func (s *scrubber) runStep() {
 	switch {
-	case s.buffer == nil:
+	case s.pause == 0:
 		s.startPassIfDue()
 	case len(s.files) > 0:
 		s.readNextRange()
@@ -109,17 +112,29 @@ func (s *scrubber) startPassIfDue() {
 		}
 		s.cursor.StartMillis = now.UnixMilli()
 	}
-	s.buffer = make([]byte, scrubStepChunks*s.config.ChunkBytes)
-	stepCount := int64(1)
-	for _, status := range s.config.Host.ListStatuses() {
-		stepCount += status.SizeBytes/int64(len(s.buffer)) + typicalFileCount
-		if status.GroupID >= s.cursor.GroupID && status.SizeBytes > 0 {
-			s.groupIDs = append(s.groupIDs, status.GroupID)
+	stepCount, stepBytes := int64(1), s.getStepBytes()
+	s.config.Host.ScanStandings(func(standing replica.Standing) {
+		stepCount += standing.SizeBytes/stepBytes + typicalFileCount
+		if standing.GroupID >= s.cursor.GroupID && standing.SizeBytes > 0 {
+			s.groupIDs = append(s.groupIDs, standing.GroupID)
 		}
+	}, func() {
+		minPause := max(time.Duration(stepBytes)*time.Second/time.Duration(s.config.ScrubBytesPerSecond), 1)
+		s.pause = min(max(s.config.ScrubInterval/2/time.Duration(stepCount), minPause), maxScrubSlowdown*minPause)
+		s.trigger.Schedule()
+	})
+}
+
+func (s *scrubber) getStepBytes() int64 { return scrubStepChunks * int64(s.config.ChunkBytes) }
+
+// readRange keeps its buffer for as long as the read hangs.
+func (s *scrubber) readRange(machine statemachine.Machine, fileName string, offset, sizeBytes int64) error {
+	buffer, _ := s.buffers.Get().(*[]byte)
+	if buffer == nil || int64(len(*buffer)) < sizeBytes {
+		buffer = new(make([]byte, sizeBytes))
 	}
-	minPause := time.Duration(len(s.buffer)) * time.Second / time.Duration(s.config.ScrubBytesPerSecond)
-	s.pause = min(max(s.config.ScrubInterval/2/time.Duration(stepCount), minPause), maxScrubSlowdown*minPause)
-	s.trigger.Schedule()
+	defer s.buffers.Put(buffer)
+	return machine.ReadFile(fileName, offset, (*buffer)[:sizeBytes])
 }
 
 func (s *scrubber) openNextGroup() {
@@ -151,18 +166,15 @@ func (s *scrubber) readNextRange() {
 		s.cursor.FileName, s.cursor.Offset = file.Name, 0
 	}
 	offset := min(s.cursor.Offset, file.SizeBytes)
-	buffer := s.buffer[:min(int64(len(s.buffer)), file.SizeBytes-offset)]
-	s.reads.Run(func() error { return machine.ReadFile(file.Name, offset, buffer) }, func(err error) {
-		s.stats.ScrubbedBytes += uint64(len(buffer))
-		s.cursor.Offset = offset + int64(len(buffer))
+	sizeBytes := min(s.getStepBytes(), file.SizeBytes-offset)
+	s.reads.Run(func() error { return s.readRange(machine, file.Name, offset, sizeBytes) }, func(err error) {
+		s.stats.ScrubbedBytes += uint64(sizeBytes)
+		s.cursor.Offset = offset + sizeBytes
 		isFinished := errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorruption) // the repair reads the rest
 		if err != nil && !isFinished {
 			s.config.Logger.Warn("the scrub cannot read a file", "group_id", s.cursor.GroupID, "file", file.Name, "byte_offset", offset, "error", err)
 		}
 		isHung := errors.Is(err, errcode.ErrUnavailable) // this read or an overlapping one, so the next range may hang too
-		if isHung {
-			s.buffer = make([]byte, len(s.buffer)) // the read may still write to buffer
-		}
 		if isFinished || isHung || s.cursor.Offset == file.SizeBytes {
 			s.files = s.files[1:]
 		}
@@ -187,7 +199,7 @@ func (s *scrubber) pauseAfterRead() {
 func (s *scrubber) finishPass() {
 	s.stats.ScrubPassCount++
 	s.cursor = scrubCursor{StartMillis: s.cursor.StartMillis, LastEndMillis: s.config.Loop.Now().UnixMilli()}
-	s.buffer, s.pause, s.groupIDs, s.machine, s.files = nil, 0, nil, nil, nil
+	s.pause, s.groupIDs, s.machine, s.files = 0, nil, nil, nil
 	s.saveCursor(s.trigger.Schedule)
 }
 

@@ -20,15 +20,27 @@ type Standing struct {
 	GroupID                 identity.GroupID
 	IsServing, IsRecovering bool
 	CommitIndex             raft.Index
-	AppliedBytes            int64
+	AppliedBytes, SizeBytes int64
 }
 
 // ScanStandings calls visit for each replica, ordered by GroupID, and then done. Other tasks run after
 // each MaxScanStepCount replicas, so it may miss one that is opened meanwhile. A shorter scan ends before it returns.
 func (h *Host) ScanStandings(visit func(Standing), done func()) {
 	h.scanReplicas(0, func(r *replica) {
-		visit(Standing{r.assignment.GroupID, r.observed.isServing, r.group.IsRecovering(), r.group.GetCommitIndex(), r.appliedBytes})
+		visit(Standing{r.assignment.GroupID, r.observed.isServing, r.group.IsRecovering(), r.group.GetCommitIndex(), r.appliedBytes, r.sizeBytes})
 	}, done)
+}
+
+// VisitInSteps calls visit for each of groupIDs and then done, with the steps of ScanStandings.
+func (h *Host) VisitInSteps(groupIDs []identity.GroupID, visit func(identity.GroupID), done func()) {
+	for _, groupID := range groupIDs[:min(len(groupIDs), MaxScanStepCount)] {
+		visit(groupID)
+	}
+	if len(groupIDs) <= MaxScanStepCount {
+		done()
+		return
+	}
+	h.config.Loop.PostAfter(scanStepDelay, func() { h.VisitInSteps(groupIDs[MaxScanStepCount:], visit, done) })
 }
 
 func (h *Host) scanReplicas(firstID identity.GroupID, visit func(*replica), done func()) {
