@@ -414,8 +414,10 @@ func (b *metadataBuilder) isAdvertised(node metadata.Node) bool {
 }
 
 func leadsAnyPartition(cluster Cluster, view *metadata.View, nodeID identity.NodeID) bool {
-	if cluster.CountLeaders(nodeID) == 0 {
-		return false
+	// A hint can outlast its replica, so a few are checked against the view. That search is long on a node with many replicas.
+	const maxCheckedLeaderCount = 64
+	if leaderCount := cluster.CountLeaders(nodeID); leaderCount == 0 || leaderCount > maxCheckedLeaderCount && leaderCount <= view.CountReplicas(nodeID) {
+		return leaderCount > 0
 	}
 	for group := range view.GroupsOnNode(nodeID) {
 		if group.ID != identity.ControllerGroupID && cluster.GetLeader(group.ID).NodeID == nodeID {

@@ -23,13 +23,8 @@ type lagCheck struct {
 	uncheckedIDs []identity.GroupID
 }
 
-func startLagCheck(config *Config, groupIDs []identity.GroupID) *lagCheck {
-	c := &lagCheck{config: config, startTime: config.Loop.Now(), commitIndexes: make(map[identity.GroupID]raft.Index, len(groupIDs))}
-	for _, groupID := range groupIDs {
-		status, _ := config.Host.GetStatus(groupID)
-		c.addGroup(groupID, status.CommittedPosition.Index)
-	}
-	return c
+func startLagCheck(config *Config) *lagCheck {
+	return &lagCheck{config: config, startTime: config.Loop.Now(), commitIndexes: map[identity.GroupID]raft.Index{}}
 }
 
 func (c *lagCheck) addGroup(groupID identity.GroupID, commitIndex raft.Index) {

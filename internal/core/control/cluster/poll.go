@@ -34,7 +34,7 @@ func (i *inspector) handlePoll(_ identity.NodeID, poll controller.Poll, respond 
 	watcherIDs := slices.DeleteFunc(i.listWatchers(), func(nodeID identity.NodeID) bool {
 		return i.config.Health.GetState(nodeID).MayBeDelayed()
 	})
-	lag := startLagCheck(i.config, nil)
+	lag := startLagCheck(i.config)
 	i.config.Host.ScanStandings(func(standing replica.Standing) {
 		if standing.IsServing {
 			lag.addGroup(standing.GroupID, standing.CommitIndex)
@@ -85,28 +85,36 @@ func (i *inspector) describeHealth(lag *lagCheck, done func(controller.NodeHealt
 }
 
 func (i *inspector) handleInspection(_ identity.NodeID, groupIDs []identity.GroupID, respond func(controller.NodeInspection, error)) {
-	lag := startLagCheck(i.config, groupIDs)
-	lag.waitForFollowers(func() { respond(i.inspectGroups(groupIDs, lag), nil) })
+	host, lag := i.config.Host, startLagCheck(i.config)
+	host.VisitInSteps(groupIDs, func(groupID identity.GroupID) {
+		status, _ := host.GetStatus(groupID)
+		lag.addGroup(groupID, status.CommittedPosition.Index)
+	}, func() {
+		lag.waitForFollowers(func() { i.inspectGroups(groupIDs, lag, respond) })
+	})
 }
 
-func (i *inspector) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck) controller.NodeInspection {
-	response := controller.NodeInspection{Transfers: i.config.ListTransfers(), IsDeparting: i.directory.isDeparting, DiskLevel: i.config.Store.GetDiskLevel()}
-	response.Observation, response.AdvancingTargets = new(i.buildObservation()), i.config.Host.ListAdvancingTargets()
-	for _, groupID := range groupIDs {
-		status, _ := i.config.Host.GetStatus(groupID)
+func (i *inspector) inspectGroups(groupIDs []identity.GroupID, lag *lagCheck, respond func(controller.NodeInspection, error)) {
+	host := i.config.Host
+	var response controller.NodeInspection
+	host.VisitInSteps(groupIDs, func(groupID identity.GroupID) {
+		status, _ := host.GetStatus(groupID)
 		if !status.IsServing {
-			continue
+			return
 		}
 		healthyIDs := []identity.ReplicaID{status.ReplicaID}
-		for _, follower := range i.config.Host.ListFollowers(groupID) {
+		for _, follower := range host.ListFollowers(groupID) {
 			if lag.isCaughtUp(groupID, follower) {
 				healthyIDs = append(healthyIDs, follower.Member.ReplicaID)
 			}
 		}
 		response.Groups = append(response.Groups,
 			controller.GroupInspection{GroupID: groupID, Term: status.Term, SizeBytes: status.SizeBytes, HealthyReplicaIDs: healthyIDs})
-	}
-	return response
+	}, func() {
+		response.Transfers, response.IsDeparting, response.DiskLevel = i.config.ListTransfers(), i.directory.isDeparting, i.config.Store.GetDiskLevel()
+		response.Observation, response.AdvancingTargets = new(i.buildObservation()), host.ListAdvancingTargets()
+		respond(response, nil)
+	})
 }
 
 func describeWarning(status *replica.Status) string {

@@ -43,15 +43,19 @@ func (c *VoterCheck) CountLaggingVoters(done func(int, error)) { c.round.call(do
 
 func (c *VoterCheck) queryLeaders(done func(int, error)) {
 	lagging, requests := map[identity.ReplicaID]bool{}, map[identity.NodeID][]identity.GroupID{}
-	for _, status := range c.host.ListStatuses() {
+	c.host.ScanStandings(func(standing replica.Standing) {
+		status, _ := c.host.GetStatus(standing.GroupID)
 		if !c.isVoter(&status) {
-			continue
+			return
 		}
 		lagging[status.ReplicaID] = true
 		if leaderID := status.Leader.NodeID; leaderID != 0 && !status.IsRecovering {
 			requests[leaderID] = append(requests[leaderID], status.GroupID)
 		}
-	}
+	}, func() { c.confirmVoters(lagging, requests, done) })
+}
+
+func (c *VoterCheck) confirmVoters(lagging map[identity.ReplicaID]bool, requests map[identity.NodeID][]identity.GroupID, done func(int, error)) {
 	sched.RunForEach(slices.Sorted(maps.Keys(requests)), func(_ int, leaderID identity.NodeID, finish func()) {
 		// A failed call confirms nothing.
 		controller.InspectMethod.Call(c.transport, leaderID, requests[leaderID], voterCheckTimeout, func(response controller.NodeInspection, _ error) {

@@ -125,7 +125,7 @@ func (s *scrubber) startPassIfDue() {
 	})
 }
 
-func (s *scrubber) getStepBytes() int64 { return scrubStepChunks * int64(s.config.ChunkBytes) }
+func (s *scrubber) getStepBytes() int64 { return scrubStepChunks * s.config.ChunkBytes }
 
 // readRange keeps its buffer for as long as the read hangs.
 func (s *scrubber) readRange(machine statemachine.Machine, fileName string, offset, sizeBytes int64) error {
