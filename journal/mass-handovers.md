@@ -39,3 +39,17 @@ took 8 s instead of 1. Two earlier pairs, which have only totals, had a p99.9 of
 
 `BenchmarkStarvedNode` models five nodes with 1,000 leaders each, whose queue time follows their utilization. With 40 to 70% of a core for one node and a utilization of 70%, the longest delay averages 10 to 18 ms, where the
 model's limit is 100. Leaders change 1.3 to 9.6 times a second, which the budget bounds. Equal nodes change none at any utilization. Separate machines have not run this.
+
+## Producers that stayed on the starved node
+
+In the first run, a starved node still received a quarter to a half of its requests 30 s after it had lost all its leaders. It [forwards](slow-clients.md#causes) the batches of a franz-go connection whose requests are 50 ms apart, to spare
+them a second linger. With thousands of producers that is most connections, and nothing moves them until their metadata refresh. A node whose stalls would justify a handover now names the leader instead.
+
+The local setup above with 300 partitions and 1,000 appends/s, alternating, at a load average of 180 to 270:
+
+| | p99, ms | p99.9, ms | Forwarded batches | p99 of the last seconds of the fault, ms |
+| --- | --- | --- | --- | --- |
+| Forwarded | 69, 64 | 124, 96 | 5,248; 4,612 | 51 to 102 |
+| **Refused with the leader** | 48, 47 | 75, 72 | 0 | 23 to 38 |
+
+Each producer still visits the starved node once for each of its partitions, which takes 20 s at five records a second.

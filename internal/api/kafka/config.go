@@ -45,7 +45,8 @@ type Router interface {
 type Replicas interface {
 	Proposer
 	idleread.Host
-	// TryConfirmReads and Watch are safe for concurrent use.
+	// IsStalling, TryConfirmReads and Watch are safe for concurrent use.
+	IsStalling() bool
 	TryConfirmReads(reads []replica.Read) (isDone bool, wait *replica.ProbeWait)
 	Watch(reads []replica.Read, notify func()) *replica.Watch
 	AwaitProbes(wait *replica.ProbeWait, done func())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
@@ -29,6 +30,7 @@ type fakeReplicas struct {
 	// confirmDelay is the round-trip time to a quorum.
 	confirmDelay time.Duration
 	watchCount   int
+	isStalling   atomic.Bool
 }
 
 type fakeGroup struct {
@@ -184,6 +186,8 @@ func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
 	}
 	return statuses
 }
+
+func (f *fakeReplicas) IsStalling() bool { return f.isStalling.Load() }
 
 func (*fakeReplicas) ObserveTransfer(bool) bool { return false }
 

@@ -59,9 +59,10 @@ func (s *Server) HasHintlessClients(groupID identity.GroupID) bool {
 }
 
 // tryForwardOnce decides whether to forward a request of a connection that otherwise gets hints. It follows findPrevious.
+// A node that stalls has given up its leaders for that reason, and would keep delaying a slow producer until its next metadata refresh.
 func (p *produce) tryForwardOnce() bool {
 	c, cluster := p.connection, p.connection.server.config.Cluster
-	if !c.handover.PrefersForwarding() || c.server.departure.redirection.Load().IsDue(p.startedAt) {
+	if !c.handover.PrefersForwarding() || c.server.core.replicas.IsStalling() || c.server.departure.redirection.Load().IsDue(p.startedAt) {
 		return false
 	}
 	for index := range p.batches {

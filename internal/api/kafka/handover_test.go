@@ -348,6 +348,17 @@ func TestSlowFranzGoProducerIsForwardedUntilItPipelines(t *testing.T) {
 	require.EqualValues(t, 2, refused.CurrentLeader.LeaderID)
 }
 
+func TestStallingNodeSendsASlowProducerToTheLeader(t *testing.T) {
+	h := newHarness(t, Config{})
+	groupID := h.createTopic("events", 1).Groups[0]
+	h.moveLeader(groupID)
+	h.cluster.updateState(func(state *clusterState) { state.leaders[groupID] = replica.Leader{NodeID: 2, Term: initialTerm + 1} })
+	h.replicas.isStalling.Store(true)
+	refused := h.connectAs(franzGoSoftware).produceBatch("events", newSequencedBatch(0, "a"))
+	requireCode(t, kerr.NotLeaderForPartition, refused.ErrorCode)
+	require.EqualValues(t, 2, refused.CurrentLeader.LeaderID)
+}
+
 func TestOnlyOldProtocolVersionsCountAsHintlessClients(t *testing.T) {
 	for _, test := range []struct {
 		produceVersion, fetchVersion int16

@@ -27,6 +27,9 @@ func newStallBalancer(h *Host) *stall.Balancer {
 // GetStallBalancer returns the part that hands over leaderships for stalls.
 func (h *Host) GetStallBalancer() *stall.Balancer { return h.stalls }
 
+// IsStalling is stall.Balancer.IsStalling.
+func (h *Host) IsStalling() bool { return h.stalls.IsStalling() }
+
 // followsStalls excludes the internal groups, whose leaders rebuild soft state.
 func (p ledPartition) followsStalls() bool {
 	return p.assignment.Kind == statemachine.KindPartition && !p.assignment.IsLeaderPinned

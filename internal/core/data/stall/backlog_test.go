@@ -125,3 +125,14 @@ func BenchmarkStarvedNode(b *testing.B) {
 		}
 	}
 }
+
+func TestNodeCountsAsStallingUntilWellAfterItsStalls(t *testing.T) {
+	m := newModel(1, 1, 20*time.Millisecond)
+	m.nodes[0].setStalledFraction(0.3)
+	m.simulator.RunFor(5 * time.Second)
+	require.True(t, m.nodes[0].balancer.IsStalling())
+	require.False(t, m.nodes[1].balancer.IsStalling())
+	m.nodes[0].setStalledFraction(0)
+	m.simulator.RunFor(time.Minute)
+	require.False(t, m.nodes[0].balancer.IsStalling())
+}

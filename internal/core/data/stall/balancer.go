@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -99,6 +100,7 @@ type Balancer struct {
 	probedAt, reviewedAt time.Time
 	score                Score
 	delay                delayMeter
+	isStalling           atomic.Bool
 
 	// These are as of the last RecordActivity.
 	activityAt        time.Time
@@ -171,12 +173,14 @@ func (b *Balancer) RecordActivity(entryCount uint64, partitions []Partition, now
 
 func (b *Balancer) runProbe() {
 	if !b.isMeasuring {
+		b.isStalling.Store(false)
 		return
 	}
 	now := b.config.Loop.Now()
 	interval := now.Sub(b.probedAt)
 	b.score.addSample(interval, interval-probeInterval)
 	b.delay.addSample(interval, interval-probeInterval)
+	b.isStalling.Store(b.score.justifiesHandover(Score{}) || b.delay.Peak >= minBacklogDelay)
 	b.probedAt = now
 	b.probe.ScheduleAfter(probeInterval)
 	if now.Sub(b.reviewedAt).Abs() < reviewInterval || !b.policy.IsEnabled {
@@ -192,6 +196,9 @@ func (b *Balancer) runProbe() {
 		b.handOverPartitions((*Report).relievesBacklog, b.ledBytesPerSecond/minSpreadCount, min(stepCount, maxBacklogCount-b.recentHandoverCount))
 	}
 }
+
+// IsStalling reports whether the node would hand its partitions to one without stalls. It is safe for concurrent use.
+func (b *Balancer) IsStalling() bool { return b.isStalling.Load() }
 
 func (b *Balancer) isActive() bool { return b.isEnabled() && b.busyFraction <= maxBusyFraction }
 
