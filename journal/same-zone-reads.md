@@ -56,3 +56,11 @@ Half of the simulator's seeds read at any replica, and make leaders renew their 
 | The follower's offsets replace the leader's | 8 |
 | It serves without the record | 13 |
 | A long poll takes its end as the last stable offset | 10 |
+
+With mirrors, 100 seeds ran for each of these, and 200 passed without a mutation.
+
+| Mutation | Failing seeds |
+| --- | --- |
+| `read_committed` passes the follower's own last stable offset | 2, as aborted reads. Two layers apply that limit, and removing one changes nothing. |
+| A read takes the round that is already running | 1; a test constructs it |
+| The leader answers a round without a quorum | 0: a follower rarely asks a deposed leader. A test constructs it |
