@@ -10,6 +10,7 @@ Companies already identify their services, with certificates or an OAuth issuer.
 | --- | --- | --- |
 | Permissions | The identity names an existing user | Roles from claims: deleting a user would revoke nothing, and ACLs refuse unknown users |
 | A user without a password | Zero verifiers, which no password matches | A flag in the row: a new format without a new behavior |
+| Subjects such as `system:serviceaccount:a:b` | A user without a password may have such a name | Mapping rules: one more language, in which two subjects can become one user |
 | The library | go-jose, which adds no other module | go-oidc and keyfunc: the first is for ID tokens, and neither reads both a file and a URL with one refresh rule |
 | An unknown key | Wait up to 2 s for a request that starts after the login, at most one per second. A failure is retryable | Refusing between refreshes: clients take a refusal as final, so a rotation would stop them |
 | The expiry | The next request resets the connection, as in Kafka | Closing at the expiry: Java and franz-go re-authenticate only before their next request, so idle connections would be lost |

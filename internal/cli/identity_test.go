@@ -54,6 +54,15 @@ func TestCommandsLogInWithCertificatesAndTokens(t *testing.T) {
 			require.Contains(t, user.requireExit(exitFailure, commandLine+" "+flags).stderr, expected, commandLine)
 		}
 	}
+	for _, subject := range []string{"system:serviceaccount:billing:default", "spiffe://example.org/billing", "auth0|a+b@example.org"} {
+		operator.requireExit(exitUsage, "user create --role restricted "+subject)
+		operator.requireExit(exitSuccess, "user create --role restricted --no-password "+subject)
+		operator.requireExit(exitSuccess, "acl create --operation read --topic events "+subject)
+		flags := formatToken(issuer.IssueToken(subject, nil))
+		require.Equal(t, expectedRecords, user.requireExit(exitSuccess, "read events"+flags).stdout)
+		operator.requireExit(exitSuccess, "user delete "+subject)
+		require.Contains(t, user.requireExit(exitFailure, "read events"+flags).stderr, "no user has that name")
+	}
 	user.requireExit(exitUsage, "read events"+certificateFlags+tokenFlags)
 	operator.requireExit(exitUsage, "user create other --role read --no-password --new-password-file -")
 }

@@ -49,7 +49,11 @@ client certificate or a token.`,
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request := admin.CreateUserRequest{Name: arguments[0], Role: *role, HasNoPassword: *hasNoPassword}
 		_, roleErr := account.ParseRole(*role)
-		if err := cmp.Or(metadata.ValidateUserName(request.Name), roleErr); err != nil {
+		validateName := metadata.ValidateUserName
+		if *hasNoPassword {
+			validateName = metadata.ValidateSubjectName
+		}
+		if err := cmp.Or(validateName(request.Name), roleErr); err != nil {
 			return usageError{err}
 		}
 		if options.hasPasswordWithoutUser() {

@@ -76,5 +76,6 @@ var (
 	UsageHistory        = Feature{"the history of the busiest topics", V4}
 	LateRetries         = Feature{"the long wait for the retry of a conflicting batch", V4}
 	ForkEpochs          = Feature{"the skipped terms of a fork", V4}
+	SubjectNames        = Feature{"a user name with @, :, /, | or +", V4}
 	ConsumerProtocol    = Feature{"the consumer protocol (KIP-848)", V4}
 )

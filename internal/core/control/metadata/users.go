@@ -46,6 +46,25 @@ func ValidateUserName(name string) error {
 	return nil
 }
 
+// subjectSeparators may also occur in the name of a user without a password, because the subjects of tokens have them.
+// HTTP Basic could not carry the colon.
+const subjectSeparators = "@:/|+"
+
+// ValidateSubjectName is ValidateUserName for a user without a password.
+func ValidateSubjectName(name string) error {
+	err := ValidateUserName(strings.Map(func(c rune) rune {
+		if strings.ContainsRune(subjectSeparators, c) {
+			return '-'
+		}
+		return c
+	}, name))
+	if err != nil && strings.ContainsAny(name, subjectSeparators) {
+		return fmt.Errorf("%w %.140q: expected at most %d ASCII letters, digits or characters of %q, without the prefix %q",
+			ErrInvalidUserName, name, MaxUserNameBytes, "._-"+subjectSeparators, internalPrefix)
+	}
+	return err
+}
+
 // CreateUser adds a user. It succeeds if an equal one exists.
 type CreateUser struct {
 	Name      string            `cbor:"1,keyasint"`
@@ -68,12 +87,22 @@ func (o *CreateUser) apply(t *transaction) error {
 	case t.users.tree.Len() >= MaxUserCount:
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyUsers, MaxUserCount)
 	}
-	if err := cmp.Or(ValidateUserName(o.Name), t.checkUnchanged("table", "users", t.previous.UserDeletionVersion)); err != nil {
+	if err := cmp.Or(o.validateName(t.View), t.checkUnchanged("table", "users", t.previous.UserDeletionVersion)); err != nil {
 		return err
 	}
 	t.users.put(o.Name, &account.User{Name: o.Name, Role: o.Role, Verifiers: o.Verifiers, Version: t.Version})
 	t.changedUsers = append(t.changedUsers, o.Name)
 	return nil
+}
+
+func (o *CreateUser) validateName(view *View) error {
+	if err := ValidateUserName(o.Name); err == nil || o.Verifiers != (account.Verifiers{}) {
+		return err
+	}
+	if err := ValidateSubjectName(o.Name); err != nil || view.Supports(version.SubjectNames) {
+		return err
+	}
+	return fmt.Errorf("%w %q: %w", ErrInvalidUserName, o.Name, view.ClusterVersion.CheckSupport(version.SubjectNames))
 }
 
 // DeleteUser removes the user that has Name and has had Version, with its ACLs and quotas. An absent user counts as deleted.
