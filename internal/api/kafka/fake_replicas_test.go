@@ -187,7 +187,7 @@ func (r *fakeReplicas) ListStatuses() (statuses []replica.Status) {
 	return statuses
 }
 
-func (f *fakeReplicas) IsStalling() bool { return f.isStalling.Load() }
+func (r *fakeReplicas) IsStalling() bool { return r.isStalling.Load() }
 
 func (*fakeReplicas) ObserveTransfer(bool) bool { return false }
 
