@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
 )
 
@@ -45,6 +46,10 @@ func (p *assignmentParser) addPartition(partitionIndex int32, brokerIDs []int32)
 }
 
 func (p *assignmentParser) completeAlteration(alteration *metadata.AlterTopic) refusal {
+	// The controller of an earlier release would ignore the assignments.
+	if err := p.view.ClusterVersion.CheckSupport(version.Assignments); err != nil && len(p.assignments) > 0 {
+		return translateError(err, nil, kerr.InvalidReplicaAssignment)
+	}
 	slices.SortFunc(p.assignments, func(a, b metadata.Assignment) int { return cmp.Compare(a.Partition, b.Partition) })
 	alteration.Assignments = p.assignments
 	return p.refused

@@ -114,3 +114,10 @@ func TestThrottleOfABrokerCanOnlyBeDeleted(t *testing.T) {
 		requireCode(t, expected, response.(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode)
 	}
 }
+
+func TestNodeItselfRefusesAnAssignmentBeforeVersion4(t *testing.T) {
+	h, creation := newHarness(t, Config{}), newCreation("assigned", -1, -1)
+	creation.ReplicaAssignment = []kmsg.CreateTopicsRequestTopicReplicaAssignment{{Replicas: convertToBrokerIDs(h.cluster.GetView(), 1)}}
+	_, refused := parseCreation(h.cluster.GetView(), &creation)
+	requireCode(t, kerr.InvalidReplicaAssignment, refused.code)
+}
