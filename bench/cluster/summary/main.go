@@ -71,17 +71,25 @@ func writeHeader(output io.Writer, columns ...string) {
 
 func writePhases(output io.Writer, measurements []*measurement) {
 	writeHeader(output, "System", "Appends/s", "Phase", "Acknowledged/s", "Append p50 / p99 / p99.9 / max, ms", "Reader, ms",
-		"Cores per node, mean / max", "Cores per server / client machine", "Steal, %", "TCP segments / context switches / disk writes per s and server", "Copied, GB")
+		"Cores per node, mean / max", "Cores per server / client machine", "Steal, %", "TCP segments / context switches / disk writes per s and server", "Copied, GB",
+		"Append p99.9 of the median / worst client machine, ms")
 	for _, m := range measurements {
 		for _, p := range m.phases {
 			servers, clients := computeUsage(m.serverSamples, p), computeUsage(m.clientSamples, p)
-			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f | %.0f / %.0f / %.0f | %s |\n", m.name, p.rate, p.name,
+			fmt.Fprintf(output, "| %s | %d | %s | %d | %s | %s | %.2f / %.2f | %.2f / %.2f | %.1f | %.0f / %.0f / %.0f | %s | %s |\n", m.name, p.rate, p.name,
 				p.acknowledgedCount/(p.endTime-p.startTime),
 				formatLatency(p.latencies.AppendLatency.Latency), formatLatency(p.latencies.AppendToReaderLatency.Latency),
 				servers.nodeCores, servers.maxNodeCores, servers.machineCores, clients.machineCores, servers.stealPercent,
-				servers.segmentRate, servers.switchRate, servers.writeRate, formatPositive("%.1f", p.copiedBytes/1e9))
+				servers.segmentRate, servers.switchRate, servers.writeRate, formatPositive("%.1f", p.copiedBytes/1e9), formatShareTails(p.shareTailMicros))
 		}
 	}
+}
+
+func formatShareTails(sortedMicros []int64) string {
+	if len(sortedMicros) == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f / %.1f", float64(sortedMicros[len(sortedMicros)/2])/1000, float64(slices.Max(sortedMicros))/1000)
 }
 
 func formatLatency(l bench.Latency) string {

@@ -35,6 +35,8 @@ type phase struct {
 	copiedBytes        float64
 	seconds            []bench.SecondReport
 	latencies          bench.IntervalReport
+	// shareTailMicros has the append p99.9 of each client machine, sorted. One starved client sets the pooled tail.
+	shareTailMicros []int64
 }
 
 func (p *phase) includesTime(unixTime float64) bool {
@@ -111,6 +113,12 @@ func (m *measurement) readLoad(directories []string, loadIndex int) error {
 			return err
 		}
 		p.latencies = report.Intervals[index]
+		for _, share := range shares {
+			if share.AddInterval(interval) == nil {
+				p.shareTailMicros = append(p.shareTailMicros, share.Intervals[len(share.Intervals)-1].AppendLatency.P999Micros)
+			}
+		}
+		slices.Sort(p.shareTailMicros)
 	}
 	m.reports, m.timings.Phases = append(m.reports, report), append(m.timings.Phases, timing.ListPhases(&report, "")...)
 	return addLatencies(m.rebuilds, report)
