@@ -167,6 +167,8 @@ func (f *fetch) awaitThrottle() {
 	if !t.reads.IsLimited() || f.throttle.omitsRecords {
 		return
 	}
+	// The ticket is for the size of the previous response. Much larger ones would leave together as a burst.
+	f.limitBytes(int64(min(max(2*c.previousFetch.recordBytes, firstFetchBytes), maxPacedFetchBytes)))
 	startTime := time.Now()
 	f.throttle.ticket = t.reads.TakeTicket(c.previousFetch.recordBytes, startTime)
 	now := startTime

@@ -10,6 +10,8 @@ const (
 	// These are the weights of one interval in the means of about one second, and of half a minute.
 	recentWeight = 0.1
 	usualWeight  = 0.003
+	// Clients that wait for other nodes send in bursts, so an overloaded node may be saturated in only a third of the intervals.
+	unsaturatedWeight = 0.5
 	// A limit leaves usualRateFactor times the rate from before the overload, up to maxMinRateFraction of the
 	// capacity. The usual load could otherwise keep waiting for the limit once the overload has ended.
 	usualRateFactor    = 1.25
@@ -47,7 +49,7 @@ type protection struct {
 	allowedSlowFraction float64
 	// A limit starts after minSaturatedCount intervals with a mean of minQueuedCost per buffer scale in progress, which
 	// a slow disk alone does not queue. It leaves minRateFraction of the rate at that time.
-	minSaturatedCount              int
+	minSaturatedCount              float64
 	minQueuedCost, minRateFraction float64
 }
 
@@ -92,7 +94,7 @@ type controller struct {
 // episode covers the time from the first saturated interval to the end of the limit.
 type episode struct {
 	// These describe the time before the limit. saturatedCount falls with each interval that is not saturated.
-	saturatedCount                  int
+	saturatedCount                  float64
 	saturatedTime                   time.Duration
 	total, ownTopics, otherUsers    sample
 	capacity                        float64
@@ -158,7 +160,7 @@ func (c *controller) detectOverload(observed *observation, now time.Time) {
 		c.usualCostPerSecond += usualWeight * (c.costPerSecond - c.usualCostPerSecond)
 	}
 	if !isSaturated || now.Before(c.backoffUntil) {
-		if c.saturatedCount -= 2; c.saturatedCount <= 0 {
+		if c.saturatedCount -= unsaturatedWeight; c.saturatedCount <= 0 {
 			c.episode = episode{}
 		}
 		return

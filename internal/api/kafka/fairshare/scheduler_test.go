@@ -156,6 +156,19 @@ func TestQuietTopicOfTheNoisyUserIsProtectedToo(t *testing.T) {
 	require.Greater(t, noisy.getUtilization(), 0.85)
 }
 
+func TestIntermittentSaturationStartsALimit(t *testing.T) {
+	m := newModel()
+	quiet, bulk := m.scheduler.NewFlow("", quota.Produce), m.scheduler.NewFlow("", quota.Produce)
+	bulk.RecordRequest("bulk", 1000, time.Millisecond, m.now) // starts the first interval
+	for step := 0; m.scheduler.GetRateLimit(m.now) == 0; step++ {
+		require.Less(t, step, 60)
+		latency := []time.Duration{5 * time.Millisecond, 300 * time.Millisecond}[step%2]
+		quiet.RecordRequest("quiet", 1000, latency, m.now.Add(Interval/2))
+		m.runFor(Interval)
+		bulk.RecordRequest("bulk", 5<<20, latency, m.now)
+	}
+}
+
 func TestSharesIgnoreTheNumberOfConnectionsAndTopics(t *testing.T) {
 	m := newModel()
 	clients := []*client{m.startClient("small", "only", quota.Produce, 20, largeBytes, testCapacity)}
