@@ -13,6 +13,32 @@ entry when saturated, and half of each machine was idle. Three quarters of that 
 | Fewer cache misses only | The profile is flat. All ideas together were estimated at 40%, which leaves no headroom. |
 | Lanes: the loop forks its per-group work, and merges the results | Built. No format changes, and all other code still sees one loop. |
 
+## Result
+
+aea2cfc4 and c9dc2334 ran alternately on a quiet 32-core AMD EPYC virtual machine, on tmpfs, with 8 cores per node. Every record was checked. The second has all changes of this entry.
+
+| Workload of `bench/node` | Before | After | Aim |
+| --- | --- | --- | --- |
+| `dense --connections 3000`, three nodes with TLS and three readers: thousand records/s | 83; 96; 78 | 129; 143; 143 | Twice |
+| Its p50 and p99, ms | 166, 303; 140, 212; 179, 255 | 69, 217; 49, 129; 50, 130 | |
+| Its cores on all nodes | 15.4; 12.6; 12.0 | 18.7; 20.4; 20.0 | |
+| One node, `requests`: thousand/s | 212; 275; 235 | 281; 282; 262 | |
+| `batches`: thousand/s | 597; 617; 545 | 849; 775; 769 | 712 |
+| `bytes`: MB/s | 1,957; 2,510; 1,922 | 2,341; 2,233; 2,297 | **2,720** |
+
+`dense` gained 1.7 times. It offers at most 158,000 records/s, and its client used 7.2 to 7.9 of its 8 cores, so that is a lower bound. The nodes now use 6.7 of 8 cores, at 47 µs per record and node as before:
+the CPU time that was saved went into more Fetch responses. The limit is so the cost of requests, of which system calls are about a quarter.
+
+`bytes` misses its aim. A byte is copied six times: from the socket, into its command, into the WAL's buffer and the kernel, and into a segment's buffer and the kernel. The kernel's part of the segment writes is 18% of
+the CPU time, and no function of ours above 6%. The earlier suspicion of a regression is not supported: the runs of the first commit alone span 1,922 to 2,510 MB/s.
+
+On 12 real machines at 200,000 records/s, the first four changes took the median from 268 to 54 ms, and the loop from 90% busy to 61%. Those machines then reached the packet limit of their network.
+
+A race-detector build that forked every iteration, and moved its connections between loops every few seconds, passed six rounds of the audit with transactions and same-zone reads.
+
+The commands did not change. On the shared machine, with three nodes, in seconds before and after: `append` of 200 MB 2.1 and 1.5, and of 2,000,000 short keyed lines 4.6 and 2.6, both with equal CPU time;
+`read` of those 0.7 and 0.5, and 0.8 and 0.6; `verify` 0.4 and 0.4. Three nodes served 15,000 offset commits or 14,000 Metadata requests per second, at 227 and 173 µs each.
+
 ## Design
 
 | Part | Rule |
