@@ -10,6 +10,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Reads that spare the core loop](reads-off-the-loop.md)
 - [One core loop on several cores](lanes.md)
 - [Huge pages for a busy node](huge-pages.md)
+- [Spacing the responses to tailing consumers](fetch-delay.md)
 - [Replication batches](replication-batches.md)
 - [Recovering from an orderly reboot with four of five voters](reboot-rule.md)
 - [Trusting unproven disks](trust-disk.md)
