@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -46,6 +47,17 @@ func (r *run) startProbes(writers *workers) {
 			}
 		})
 	}
+	// A follower learns of a commit only milliseconds after the producer.
+	r.startProber(writers, r.testbed.endpoint, false, 60*time.Millisecond, func(p *prober) {
+		partition := chooseAnyPartition()
+		if slices.ContainsFunc(rand.Perm(r.NodeCount), func(index int) bool {
+			p.nodeIndex = index
+			return p.appendRecord(partition) == nil
+		}) {
+			p.nodeIndex = rand.IntN(r.NodeCount)
+			_ = p.fetchRecords(partition)
+		}
+	})
 }
 
 // newProduceRequest returns a request for one record. batch has the producer's fields.
@@ -102,7 +114,7 @@ func (p *prober) fetchRecords(partition history.Partition) error {
 	}
 	request := kmsg.NewPtrFetchRequest()
 	request.ReplicaID, request.MaxWaitMillis, request.MinBytes, request.IsolationLevel = -1, rand.Int32N(50), 1, int8(rand.IntN(2))
-	request.Rack, request.Topics = p.run.chooseZone(), []kmsg.FetchRequestTopic{{Topic: partition.Topic}}
+	request.Rack, request.Topics = chooseOne([]string{p.run.chooseZone(), p.run.getZone(p.nodeIndex)}), []kmsg.FetchRequestTopic{{Topic: partition.Topic}}
 	for index, offset := range offsets {
 		fetched := kmsg.NewFetchRequestTopicPartition()
 		fetched.Partition, fetched.FetchOffset, fetched.PartitionMaxBytes = index, offset, 1+rand.Int32N(64<<10)

@@ -16,7 +16,7 @@ import (
 const (
 	// limitedUser runs libraries that exceed its quotas. meteredUser has one connection at a time, which ignores throttle times.
 	limitedUser, meteredUser = "limited", "metered"
-	limitedRate, meteredRate = 4 << 10, 16 << 10
+	limitedRate, meteredRate = 8 << 10, 16 << 10
 	// The quota of registerClientID only increases, so it is checked as a committed offset is.
 	registerClientID = "register"
 	produceRateKey   = "producer_byte_rate"

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// quotaBurstTime is for how long a client may have saved its rate: Kafka's 11 samples of 1 s.
-const quotaBurstTime = 11 * time.Second
+// quotaBurstTime is for how long a client may have saved its rate.
+const quotaBurstTime = time.Second
 
 // checkTransfers allows the rate, a burst, and the one request that a node serves before it throttles.
 func (c *checker) checkTransfers() {
