@@ -99,7 +99,6 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	if isPlanned {
 		n.setLatencies(maxLatency)
 		defer n.setLatencies(0)
-		defer n.startDefaultProducer(ctx)()
 	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
 	n.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -117,6 +116,9 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 		chosen := class[n.random.IntN(len(class))]
 		if losesState = losesState || chosen.losesState; chosen.restartsChurned {
 			base.candidates = nodes[:len(nodes)-1]
+		}
+		if isPlanned {
+			defer n.startDefaultProducer(ctx, chosen.restartsChurned)()
 		}
 		current := base
 		current.random = rand.New(rand.NewPCG(n.random.Uint64(), 0))

@@ -93,6 +93,8 @@ func (p *prober) sendProduce(request *kmsg.ProduceRequest, event history.Append)
 	event.Interval, event.Producer = p.run.endInterval(start), fmt.Sprint("probe-", event.ID)
 	if event.Outcome = getOutcome(err, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas); err == nil {
 		event.Offset = response.Topics[0].Partitions[0].BaseOffset
+	} else if event.Outcome == history.Unknown {
+		event.Error = err.Error()
 	}
 	p.run.addAppend("probe", event)
 	return err

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -68,6 +69,7 @@ func (r *run) receiveOutcome(connection *client.Connection, request *kmsg.Produc
 		response, err = connection.Receive(request)
 	}
 	if event.End, event.Outcome = r.getTime(), history.Unknown; err != nil {
+		event.Error = err.Error()
 		return err
 	}
 	result := response.(*kmsg.ProduceResponse).Topics[0].Partitions[0]
@@ -75,12 +77,15 @@ func (r *run) receiveOutcome(connection *client.Connection, request *kmsg.Produc
 	if event.Offset, event.Outcome = result.BaseOffset, getOutcome(code, kerr.NotLeaderForPartition, kerr.NotEnoughReplicas); code != nil && !kerr.IsRetriable(code) {
 		r.addViolation("fatal-error", "%s got %v for %v", event.Producer, code, event.Partition)
 	}
+	if event.Outcome == history.Unknown {
+		event.Error = fmt.Sprint(code, *cmp.Or(result.ErrorMessage, new("")))
+	}
 	return nil
 }
 
 // startDefaultProducer streams through librdkafka without idempotence, until the returned function is called. The
-// manual promises no failed, repeated or reordered send only while all changes are planned.
-func (r *run) startDefaultProducer(ctx context.Context) (stopProducer func()) {
+// manual promises no failed, repeated or reordered send only while all changes are planned, and no order with hasExit.
+func (r *run) startDefaultProducer(ctx context.Context, hasExit bool) (stopProducer func()) {
 	producers := newWorkers(ctx)
 	index := slices.IndexFunc(r.libraries, func(library client.Library) bool { return library.GetName() == "librdkafka" })
 	if index < 0 {
@@ -95,7 +100,7 @@ func (r *run) startDefaultProducer(ctx context.Context) (stopProducer func()) {
 		for err == nil && stop.Err() == nil {
 			templates := make([]history.Append, streamRecordCount)
 			for index := range templates {
-				templates[index].Partition = choosePartition(wideTopic)
+				templates[index] = history.Append{Partition: choosePartition(wideTopic), MayBeOvertaken: hasExit}
 			}
 			err = producer.sendRecords(templates)
 		}

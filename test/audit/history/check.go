@@ -153,7 +153,9 @@ func (c *checker) checkOrder() {
 			if e.Outcome != Succeeded && !e.IsPipelined {
 				continue
 			}
-			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID {
+			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID && e.MayBeOvertaken {
+				c.omissionCounts["order at an exit"]++
+			} else if last != nil && last.ID > e.ID {
 				c.violations.Add("reordering", "%+v follows the later %+v of its producer", *e.Append, *last.Append)
 			}
 			lastOfProducer[e.Producer] = e

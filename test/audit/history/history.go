@@ -38,6 +38,8 @@ type Append struct {
 	Producer string
 	// IsPipelined is set if Producer is one connection, whose order also holds for unknown outcomes.
 	IsPipelined bool `json:",omitempty"`
+	// MayBeOvertaken is set for a producer without idempotence during an exit, whose retry can follow its later records.
+	MayBeOvertaken bool `json:",omitempty"`
 	// Bytes is the size of the batch if that has only this record, and 0 if it is unknown.
 	Bytes         int64 `json:",omitempty"`
 	ID            int64
@@ -48,7 +50,9 @@ type Append struct {
 	// InputID is the record of which the pipeline made this one.
 	InputID int64 `json:",omitempty"`
 	Outcome Outcome
-	Offset  int64
+	// Error explains an unknown outcome. No check reads it.
+	Error  string `json:",omitempty"`
+	Offset int64
 }
 
 // Record is a record that a reader received. ID is 0 if its content is not that of any ID.
