@@ -21,7 +21,24 @@ The proxies find the dialer of an encrypted connection by its socket's inode. Re
 | An aborted record supersedes its key, or the defect above aborts a commit | 165 `missing-record` |
 | A connection keeps a revoked permission | 101 `allowed-without-grant` |
 
-## Runs
+Later checks were each run against a defect too. Two first missed it, and were strengthened:
+
+| Defect | Reported | What the audit lacked at first |
+| --- | --- | --- |
+| WAL commits are not synced | 282 `divergence`, 58 `missing-record` | Two earlier attempts removed other syncs than that of a commit, and passed. The WAL uses direct I/O, so a volume has a second file system as its write cache. |
+| `retention.bytes` keeps a quarter too little, and ages use the local clock | 238 `early-deletion`, 1,421 `missing-record` | |
+| A leader hint without idempotence | 4 `reordering` in 6 drains | Network delays. 12 rounds without them passed. |
+| A follower reports its own offsets | 2 `stale-end-offset` | A read right after an append. 4 rounds without it passed. |
+| A partition is assigned before its release | 291 `two-owners` | |
+| A quota counts half of the bytes | 1 `exceeded-quota` | |
+| A third of the password changes has no effect | 24 `denied-despite-grant`, 5 `allowed-without-grant` | |
+| Tokens need no expiry or audience | 120 `expired-credential`, 59 `invalid-credential` | |
+
+`late-deletion`, `fenced-member`, `stale-member-epoch` and the comparison of a reassignment have met no such defect. The order of one connection's batches has only its failing history.
+
+A node activates I/O loops only above 70% load, which the audit does not reach. So `GOMAXPROCS` alone tested little, and an instrumented build switches loops and lanes at random.
+
+## Runs up to 8b02e9ad
 
 All ran on one 32-core machine with a load average of 100 to 300. A run has up to 30 rounds on 5 or 7 nodes, up to 8 minutes, and four client libraries.
 
@@ -32,8 +49,8 @@ appends, 85,000 commits and 36 forks. **None found a lost, duplicated or altered
 | --- | --- | --- |
 | Seeds 111 and 215: a librdkafka 2.14 pipeline stopped in `send_offsets_to_transaction`. | A producer that is idle when its group's coordinator leaves the Metadata keeps the terminated broker in its cache, and waits without a timeout (librdkafka issues 5511 and 5456). Busy producers never showed it in about 45 rebuilds; one transaction every 10 s did at once. | Fixed in 668e4e91, which disconnects such a client. |
 | Seed 215, repeated: librdkafka got `OFFSET_OUT_OF_RANGE` at valid positions of three partitions, and delivered records twice. | Probably a Fetch with older positions had waited at an isolated leader, which answered it after leading again. No request trace proves that. Probes of all 140 partitions in one Fetch then found no stale answer. | 6a4a174d fences such a Fetch by its leader epoch. |
-| Seed 104: a node denied a request for 0.5 s after its grant. | It had no contact with the controller, and then decides by its own rules. | The manual says so. Clients take that denial as final. |
-| Seed 214: librdkafka delivered the first records of four partitions twice. | Probably it applied two answers to its query for the start offset, which it repeats at a leader change. Both were correct. | The driver starts at offset 0. |
+| Seed 104: a node denied a request for 0.5 s after its grant. | It had no contact with the controller, and then decides by its own rules. | Fixed in 7c1c13c4, and the audit now forbids it. |
+| Seed 214: librdkafka delivered the first records of four partitions twice. | [A defect of the client](bugs/librdkafka-repeats-first-records.md) does that against another broker too. | Known issue. The driver starts at offset 0. |
 | Seed 211: franz-go failed a transaction after a refused dial. | The client does not repeat it. | Tolerated and counted. |
 | Seeds 3 and 5 reported fatal error codes. | The audit expected too few codes. | Corrected. |
 | Seeds 108 and 208 ended early. | Another program killed their processes. | Not counted. |

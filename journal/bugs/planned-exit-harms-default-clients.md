@@ -36,3 +36,8 @@ expected failure.
 - **kafkajs stays open,** from reading. It honors a throttle time by queueing requests, which the close then rejects, so that would lose more. Appending a batch
   and reporting an error would move it without a loss, but duplicates the batch whenever the client does retry, and its retries differ in their timestamps.
 - **kafka-python 2.0 and librdkafka 2.0 stay open.** They ignore a throttle time.
+
+## librdkafka 2.14 without idempotence
+
+It stays until the close again, because the leader hint let its batches overtake each other in drains. In the audit, with 2,000 records/s to 140 partitions and delays of up to 50 ms,
+10 rebuilds reordered 3 records, and the 10 drains between them none. Each was at the exit, where the client logged a transport failure for its requests in flight. The expected failure above covers that request.
