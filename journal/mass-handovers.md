@@ -17,7 +17,7 @@ A profile of a handover of 1,667 leaders has no large part, and about 0.1 ms per
 | --- | --- |
 | Transfers that are not urgent take turns, on a node with traffic | 32 per step. Steps are 25 ms apart on an idle loop and 250 ms on a saturated one. An exit, a fault, a full disk, a pinned leader and the last step of a move do not wait |
 | Each node announces its *delay*, the mean lateness of its probes over 1 s | One pause counts for at most 300 ms. From 10 ms, the node has a *backlog* |
-| A node with a backlog hands over a tenth of its partitions every 200 ms, however busy it is | While its delay exceeds 2.5 times a follower's by 10 ms. It keeps a partition with over an eighth of its traffic. The budget is its leader count plus 256, and then 8 a second |
+| A node with a backlog hands over a tenth of its partitions every 200 ms, however busy it is | While its delay exceeds 2.5 times a follower's by 10 ms. It keeps a partition with over an eighth of its traffic and 256 KiB/s. The budget is its leader count plus 256, and then 8 a second |
 | No leader moves to its preferred node | While that node's peak delay, which decays over 15 s, is a backlog and 1.5 times the leader's delay |
 | A `slow` or `disk-slow` node that has had a backlog spares a follower | While that has a backlog of two thirds of its own or more |
 

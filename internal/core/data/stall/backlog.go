@@ -16,8 +16,10 @@ const (
 	// maxDelaySample keeps a single pause of any length below minBacklogDelay.
 	maxDelaySample    = 300 * time.Millisecond
 	delayTimeConstant = time.Second
-	// A node with a backlog keeps a partition that has more than one in minSpreadCount of its traffic, which may be the cause.
-	minSpreadCount = 8
+	// A node with a backlog keeps a partition that has more than both one in minSpreadCount of its traffic and
+	// minHotBytesPerSecond, and so may be the cause.
+	minSpreadCount       = 8
+	minHotBytesPerSecond = 256 << 10
 	// Each review hands over one in backlogReviewCount of the partitions, or else transfersPerStep.
 	backlogReviewCount = 10
 )

@@ -136,3 +136,12 @@ func TestNodeCountsAsStallingUntilWellAfterItsStalls(t *testing.T) {
 	m.simulator.RunFor(time.Minute)
 	require.False(t, m.nodes[0].balancer.IsStalling())
 }
+
+// Waits for a core count as busy time, so such a node hands over only for its backlog.
+func TestStarvedNodeHandsOverItsOnlyPartition(t *testing.T) {
+	m := newModel(1, 1, time.Millisecond)
+	m.nodes[0].busyFraction = 1
+	m.simulator.RunFor(3 * time.Second)
+	m.nodes[0].getQueueTime = func() time.Duration { return 100 * time.Millisecond }
+	require.True(t, m.simulator.RunUntil(2*time.Second, func() bool { return len(m.listLed(m.nodes[0])) == 0 }))
+}

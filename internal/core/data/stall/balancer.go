@@ -193,7 +193,7 @@ func (b *Balancer) runProbe() {
 	case b.delay.Recent > minBacklogDelay && b.recentHandoverCount < maxBacklogCount && b.hasBetterPeer((*Report).relievesBacklog):
 		b.reviewedAt = now
 		stepCount := max(transfersPerStep, len(b.partitions)/backlogReviewCount)
-		b.handOverPartitions((*Report).relievesBacklog, b.ledBytesPerSecond/minSpreadCount, min(stepCount, maxBacklogCount-b.recentHandoverCount))
+		b.handOverPartitions((*Report).relievesBacklog, max(b.ledBytesPerSecond/minSpreadCount, minHotBytesPerSecond), min(stepCount, maxBacklogCount-b.recentHandoverCount))
 	}
 }
 
