@@ -119,6 +119,9 @@ On 120 machines, the hottest partition deleted no local segment for four and a h
 An upload hashed its bytes three times with SHA-256. The two later passes only compare, and now use XXH64. In a profile, SHA-256 is then 11% of the node's time and XXH64 5%, so the change saves about 15%.
 Two alternating runs of 490 MB gave 9.2 and 7.0 s per GB before, and 4.7 and 6.3 after, on a machine too busy to say more. Both reads of a synced file already bypass the page cache, and a segment of up to 2 MiB is read once.
 
+Each upload also made every replica checkpoint within a second, in order to unlink the file, and so sync its active segment. The unlink now waits up to 30 s for a checkpoint that is due anyway, while 8 GiB are free.
+In a simulated partition with one upload a second, 40 s had 6 checkpoints instead of 40. The effect on the tail of appends is not measured.
+
 Four nodes with 5,008 replicas each ran with a tenth of the default limits and 10 MB/s each, with skewed keys, on a machine with a load of 80. A node held 519 MiB. It drained in 25 s, and was balanced 38 s after
 its return. The number of moves set both times. A GB took 1,871 writes, or 187 at full scale.
 

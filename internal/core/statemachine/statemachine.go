@@ -45,6 +45,8 @@ type Result struct {
 	Err error
 	// IsBackground marks the machine's own bulk work, which counts as neither the load nor the latency of clients.
 	IsBackground bool
+	// DefersUnlink means that the files which the command has made obsolete may stay for a while, because their records are retained.
+	DefersUnlink bool
 	// IsDuplicate marks the repetition of a batch with an append time. The stored batch has that of the original.
 	IsDuplicate bool
 }

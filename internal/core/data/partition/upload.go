@@ -53,7 +53,7 @@ func (m *Machine) applyUploads(body []byte) statemachine.Result {
 			Object: segment.RemoteObject{Digest: record.Digest, ClusterID: record.ClusterID},
 		})
 		if err == nil {
-			result = statemachine.Result{Value: result.Value + 1}
+			result = statemachine.Result{Value: result.Value + 1, DefersUnlink: true}
 		} else if result.Value == 0 {
 			result.Err = err
 		}

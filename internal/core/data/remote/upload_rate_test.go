@@ -1,6 +1,8 @@
 package remote_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,4 +90,28 @@ func TestTailOfManySlowPartitionsIsBoundedAtAHighStoreLatency(t *testing.T) {
 	stats := f.Nodes[0].Remote.GetStats()
 	require.Less(t, f.Nodes[0].Host.GetStats().StoredBytes, int64((maxActiveBytes+maxRolledBytes)*3/2))
 	require.Greater(t, stats.UploadedBytes/stats.UploadCount, uint64(2*maxActiveBytes/partitionCount), "the mean size of an object")
+}
+
+func TestUploadsCauseFewCheckpointsWhileTheDiskHasSpace(t *testing.T) {
+	for capacityBytes, expectedCounts := range map[int64][2]int64{100 << 30: {1, 10}, 1 << 30: {20, 45}} {
+		t.Run(fmt.Sprint(capacityBytes), func(t *testing.T) {
+			f := newFixture(t, 3)
+			node := f.Nodes[0]
+			node.FS.SetCapacity(capacityBytes)
+			f.Simulator.RunFor(20 * time.Second)
+			previousCount := node.Store.GetStats().CheckpointCount
+			for range 40 {
+				f.appendSegments(1)
+				require.NoError(t, f.WaitForLeader(f.groupID).Append(f.groupID, strings.Repeat("x", 10<<10)).Err) // the WAL is not idle
+				f.Simulator.RunFor(time.Second)
+			}
+			actualCount := node.Store.GetStats().CheckpointCount - previousCount
+			require.True(t, expectedCounts[0] <= actualCount && actualCount <= expectedCounts[1], "%d checkpoints", actualCount)
+			status, _ := node.Host.GetStatus(f.groupID)
+			f.WaitUntil("the files are unlinked", func() bool {
+				names, _ := node.FS.List(fmt.Sprintf("%s/replicas/%d", coretest.DataDirectory, status.ReplicaID))
+				return len(names) == 0
+			})
+		})
+	}
 }

@@ -37,9 +37,7 @@ func (r *replica) applyEntries(entries []raft.Entry, effects *appliedEffects, no
 			if result = r.machine.Apply(uint64(entry.Term), entry.Data); !result.IsBackground {
 				r.appliedBytes += int64(len(entry.Data))
 			}
-			sizeBytes := r.machine.SizeBytes()
-			r.hasObsoleteFiles = r.hasObsoleteFiles || sizeBytes < r.sizeBytes
-			r.sizeBytes = sizeBytes
+			r.observeSize(r.machine.SizeBytes(), result.DefersUnlink, now)
 		}
 		r.appliedIndex = entry.Index
 		if committed, exists := r.proposals.finishApplied(r.getResponder(), entry, result, now); exists {

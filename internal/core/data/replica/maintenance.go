@@ -71,10 +71,7 @@ func (r *replica) runMaintenance(agreedTime, now time.Time) {
 	r.host.stats.MaintenanceVisitCount++
 	r.idlePassCount = min(r.idlePassCount+1, minIdlePassCount)
 	r.throttle.MeasureRate(r.appliedBytes, maintenanceInterval)
-	if r.hasObsoleteFiles {
-		r.hasObsoleteFiles = false
-		r.storage.RequestCheckpoint()
-	}
+	r.requestUnlink(now)
 	r.retention.ObserveTime(agreedTime, now)
 	if r.observed.isServing {
 		r.tasks.startSteps()

@@ -64,11 +64,13 @@ type replica struct {
 
 	// holdDeadline is when requests stop waiting for the group to have a serving
 	// leader. It is zero while this replica serves or knows who does.
-	holdDeadline       time.Time
-	reads              readQueue
-	changeBudget       stall.ChangeBudget
-	catchUp            catchUpState
-	throttle           throttle.Limiter
+	holdDeadline time.Time
+	reads        readQueue
+	changeBudget stall.ChangeBudget
+	catchUp      catchUpState
+	throttle     throttle.Limiter
+	// unlinkDeadline is set while files wait for a checkpoint; see maxUnlinkDelay.
+	unlinkDeadline     time.Time
 	tasks              leaderTasks
 	targetProgress     throttle.Progress
 	configurationCheck configurationCheck
@@ -176,5 +178,6 @@ func (r *replica) CaptureCheckpoint() (raft.State, statemachine.Snapshot) {
 		// The WAL must have every write that the captured state reflects.
 		r.handleOutput(r.host.config.Loop.Now(), nil)
 	}
+	r.unlinkDeadline = time.Time{}
 	return r.group.CaptureState(), r.machine.TakeSnapshot()
 }
