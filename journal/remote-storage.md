@@ -99,11 +99,12 @@ Twelve nodes with 17 replicas each, 6,000 appends/s and the default local retent
 
 ## Uploads that keep up
 
-On 120 machines, the hottest partition deleted no local segment for four and a half minutes. The run kept no trace of why. Two simulated cases reproduce such a backlog, and the store's single endpoint, which took about 170 MB/s, may have added to it.
+On 120 machines, the hottest partition deleted no local segment for four and a half minutes. The run kept no trace of why. These cases, of which the second is not simulated, reproduce such a backlog, and the store's single endpoint, which took about 170 MB/s, may have added to it.
 
 | Case | Before | After |
 | --- | --- | --- |
 | A leader change every 2 s, and uploads of 8 s | No segment in 16 s: a handover canceled all four uploads of a step | All eight |
+| Three real nodes and SeaweedFS: one partition at 26 MB/s, a leader change every 2 s, 5 s of local retention | 8 MB uploaded in 36 s, and a tail of 877 MB that still grew | 748 MB uploaded, and a tail of 200 to 270 MB |
 | 100 slow partitions that need eight uploads at a time, with limits of 1.5 MB | 3.5 MB after 50 s | Under 2.25 MB |
 
 | Option | Verdict |

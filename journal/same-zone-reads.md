@@ -35,6 +35,7 @@ The metric counts records, not the rounds.
 | Every node stalls in turn | 0.00% | 11 / 63 | 9 / 25 |
 | Every node restarts in turn, with librdkafka 2.0 still redirected | 8.9%: the zone has no other replica meanwhile | 9 / 24 | 12 / 56 |
 
+With mirrors, the first two rows gave 0.00% and 1.35% again. `BenchmarkFetch`, which has no rack, took 14.1 to 14.3 s of CPU time before the feature and 14.0 to 14.4 s with it, in three alternating runs.
 A draining node serves no follower reads, because Metadata omits it. Its partitions cross zones until their moves end.
 
 CPU time of three nodes in three zones for 10 s of `churnlog bench --readers 3 --client default`, without and with `--racks`, on the same machine:
