@@ -50,3 +50,20 @@ would take a proof check of our own. Kafka 4 refuses these versions too, and `PL
 Links that the old secret authenticated must end, or its holder would remain a peer. Closing them together would look like
 the death of every peer, so each link checks at random intervals of up to 10 s. In one run with 4 nodes, 24 partitions and
 300 appends/s, the three steps took 5 s, all 10,800 records were acknowledged and read, and one partition changed its term.
+
+## A storm of logins on one core
+
+On one-core machines, about 500 simultaneous logins stalled a node's appends for 2.5 s. A login with TLS, SCRAM and Metadata costs a node 1.5 ms of a fast core, 40% of it in the handshake.
+The fixed limit of 500 connections per second therefore took 75% of that core, and more than all of a slower one, so the run queue ahead of the loop grew without a bound.
+
+The listener now yields after each connection, and waits three times as long as the run queue took, from 2 to 20 ms per processor. In these runs, one node was pinned to one core, 500 franz-go
+clients logged in, and another appended for 6 s. Old and new alternated three times, on a busy machine.
+
+| Core | Pacing | Slowest append | All logins |
+| --- | --- | --- | --- |
+| Whole | Fixed | 38 to 68 ms | 1.0 s |
+| | By the run queue | 36 to 46 ms | 2.3 to 2.8 s |
+| Shared with two busy processes | Fixed | 947 to 1,181 ms | 2.4 to 2.7 s |
+| | By the run queue | 38 to 49 ms | 5.5 to 5.9 s |
+
+A factor of 8 needed 5.4 to 6.6 s on the whole core, for a slowest append of 18 to 35 ms. Session resumption was not tried: new clients have no session, and it would let a connection outlast a rotated secret.

@@ -101,6 +101,8 @@ func (mockCluster) GetAddresses(identity.NodeID) network.Addresses { return netw
 
 func (mockCluster) HasControllerContact() bool { return true }
 
+func (mockCluster) CountLeaders(identity.NodeID) int { return 0 }
+
 func (mockCluster) HasAnnouncedPresence(identity.NodeID) bool { return true }
 
 func (mockCluster) IsDeparting(identity.NodeID) bool { return false }

@@ -11,18 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
-)
-
-// These limit the share of the CPU that TLS handshakes take, and how many of them can be
-// ahead of the event loop in the run queue.
-const (
-	maxAcceptsPerCoreSecond = 500
-	maxAcceptBurstCount     = 16
 )
 
 const (
@@ -65,7 +56,7 @@ type Listener struct {
 	ctx            context.Context // ends at Close
 	cancel         context.CancelFunc
 	released       wakeup.Signal
-	acceptRate     *rate.Limiter
+	pacer          *acceptPacer
 
 	mutex      sync.Mutex
 	admissions list.List // of *admission, oldest first
@@ -77,14 +68,14 @@ type Listener struct {
 // is sent plaintextReply, and its connection fails with ErrPeerUsesPlaintext.
 func NewListener(tcp net.Listener, config *tls.Config, plaintextReply string) *Listener {
 	l := &Listener{Listener: tcp, config: config, plaintextReply: plaintextReply, limits: defaultLimits, released: wakeup.NewSignal()}
-	l.acceptRate = rate.NewLimiter(rate.Limit(maxAcceptsPerCoreSecond*runtime.GOMAXPROCS(0)), maxAcceptBurstCount)
+	l.pacer = newAcceptPacer(runtime.GOMAXPROCS(0))
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l
 }
 
 // Accept returns a *Conn before its handshake. It is not safe for concurrent use.
 func (l *Listener) Accept() (net.Conn, error) {
-	_ = l.acceptRate.Wait(l.ctx) // fails only after Close, which the next line reports
+	l.pacer.waitForTurn(l.ctx)
 	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
