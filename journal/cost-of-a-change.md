@@ -66,12 +66,6 @@ A file that only grows would make it constant, but needs a new format.
 
 A drain at 50,000 partitions under 3,000 appends/s moved 503 replicas/s before these changes and 718 after the first four rows, on tmpfs. The 38 above had been measured on saturated cores.
 
-## What still holds the loop
-
-- A voter of the controller group applies a creation in one task, about 10 µs per partition.
-- A lost or new link visits all replicas that the two nodes share, and a start opens all stored ones.
-- A frame with thousands of messages is processed in one iteration.
-
 ## Many busy partitions
 
 With 10,000 replicas at 40 MB/s, a node synced 970 files and made 6,000 writes per second, each of which opened its file.
@@ -103,3 +97,49 @@ The pause after a plan that opens moves is at most 500 ms. With that limit after
 ## Starting many replicas
 
 Three nodes with 100,000 replicas each were healthy 16 s after a restart of all. Every replica campaigned at once, so a node now starts at most 5,000 elections per second.
+
+## Plans, views and statuses at 50,000 partitions
+
+The setup has 2,000 topics of 25 partitions and three replicas, three zones, tmpfs, two processors per node and 1,000 appends/s. Each figure is one run, at a load average of
+40 to 115 on 32 cores, so differences below a third mean little.
+
+| Six nodes, 26,251 replicas each | Before | With the first six changes below, and the list of replicas |
+| --- | --- | --- |
+| Drain: time; CPU time of all nodes | 37 s; 133 s | 31 s; 112 s |
+| Refill until balanced | 79 s; 257 s | 48 s; 171 s |
+
+The appends account for 1.4 CPU seconds per second of that. With the first eight changes, twelve nodes drained 13,125 replicas in 10 s and refilled them in 26 s. 100 sequential creations of 10 partitions
+on six nodes took 10.2 s and 9.7 CPU seconds at 10,000 partitions, and 9.2 s and 9.8 at 50,000, without the idle use.
+
+| Change | Evidence, or gain alone |
+| --- | --- |
+| A node change asks for [the status of one node](bugs/node-change-waits-for-status.md) | A whole status takes 1.3 CPU seconds. |
+| A status or a list of moves reads the plan that is due anyway, and a creation's plan waits 100 µs per group | Their plans were 2.7 of 6.5 s of planning in 25 s of a refill, and a tenth of the CPU time of creations. |
+| The index of a node's groups has only keys | Each change of a row had copied a path for every member: 3 s in that profile. |
+| The model points to the rows, counts each topic's shares in a slice, and reads loads from a radix tree | In `BenchmarkDenseRebuild`, a drain's plans among 30 nodes take 0.9 s instead of 1.7. |
+| A refill skips the donors that cannot win | Its plans there take 1.4 s instead of 4.8 to 6.7, and choose as many moves. |
+| From 32 nodes or 1,000 groups, a node stores other nodes' moves after 5 s | Each view had cost every node two syncs. Not timed. |
+| Views are compared with the last one instead of the last stored one | My mistake in the previous row: each reconciliation read 5 s of changes, in tasks of up to 300 ms. |
+| A peer's groups are a list of IDs, and a new topic leaves the list of replicas in place | Write barriers in those copies were 3.8 s of the profile. |
+| A new voter of the controller group decodes the view off the loop | It had stalled for 190 to 310 ms. Not measured again. |
+| Scans wait 1 ms between steps, and inspections and the scrub's list take steps too | The loop had run four steps before it read a socket. |
+| An index of the groups with one voter | By the code, one such topic made each node scan all its groups twice a second. |
+
+| Not built | Why |
+| --- | --- |
+| A model that outlasts its plan | Building it is now a quarter of the planning of a rebuild. The passes are the rest, and their cost follows the moves. |
+| Tolerating one more leader per topic | A drain among 30 nodes changes 5,983 preferred leaders for 1,667 on the node. With any tolerance it changed 4,675, and among 12 nodes 9,846 instead of 10,192. The rest passes leaders on between nodes that share no group. |
+| A controller leader without partitions below 32 nodes | In a drain, its loops took 2.6 CPU seconds, and those of the other eleven nodes 1.6 to 3.8. Each election of the controller would move a node's share of all leaders. |
+| Holding the messages for a replica that is about to open | By the code they are dropped and repeated after 50 ms, which may be half of a creation's 100 ms. |
+
+### Many topics
+
+Three nodes created topics of one partition and one replica, from four clients. The first 20,000 took 41 CPU seconds and the fourth 127, at a load average of 130 to 210, where two rounds exceeded
+their 100 s. With about 90,000 topics a node had 500 MB, `status` took 3.7 s, and a Metadata response 0.4 s for 5.5 MB. An idle node used a quarter of a core.
+
+## What still holds the loop
+
+- A voter of the controller group applies a creation in one task, about 10 µs per partition.
+- A lost or new link visits all replicas that the two nodes share, and a start opens all stored ones.
+- Each second, a node checks its partitions of one replica in two tasks: about 3 µs each in that run.
+- The controller leader evaluates a stop check in one task.

@@ -49,3 +49,19 @@ a leader pins them, only for a reachable follower. So by the code, one lost link
 The first and third runs had 30 s of that. The starved run was not repeated.
 
 The third run needed no request that names many groups, so that is still not built. On tmpfs it does not show the cost of the syncs.
+
+## After the return
+
+The same six nodes on tmpfs, with 15 s of downtime. One run each.
+
+| Load | Cores; load average of the machine's 32 | Healthy after | Transfers |
+| --- | --- | --- | --- |
+| 3,000 appends/s of 200 bytes, before the change below | Five that other programs saturated; 98 | 76 s | 8,405 |
+| The same, after it | Two processors per node; 43 | 10.4 s | 0 |
+| 2,000 appends/s of 4,000 bytes, which exceed the 48 MiB of entries | The same; 40 | 8.5 s | 11,965, one round each |
+
+In the first run the returning node got a sixth of a core, and lost links while it caught up. The kept entries expired as soon as a peer was reachable, and only
+a leader pins them, only for a reachable follower. So by the code, one lost link or change of leader turned a gap into a transfer. They now stay for 10 s after the return; the other two runs had 30 s.
+The starved run was not repeated, so the gain of that change is not known, and most of the difference is probably CPU time.
+
+The third run needed no request that names many groups, so that is still not built. On tmpfs it does not show the cost of the syncs.

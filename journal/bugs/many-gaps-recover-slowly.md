@@ -1,12 +1,12 @@
-# Many small gaps recover slowly (open)
+# Many small gaps recovered slowly
 
 **Found by.** A stress test with thin traffic on many partitions.
 
-**Reproduction.** Six nodes on five cores have 50,000 partitions of 3 replicas, and take 3,000 appends/s that are spread evenly. One is killed, and starts again after 15 s.
+**Symptom.** Six nodes on five cores had 50,000 partitions of 3 replicas and 3,000 appends/s. One was killed, and started again after 15 s. The cluster was healthy
+after 37 to 68 s in four runs on a shared machine, against an aim of 30 s. No record was lost.
 
-**Symptom.** The cluster was healthy after 37 to 68 s in four runs on a shared machine, against an aim of 30 s. The run with the least other load took 41 s. No record was lost.
+**Cause.** The transfers were not gaps. After 10 s, repair by risk moved thousands of replicas off the node, and balancing moved each back.
 
-**Cause.** Not traced. In that run the returning node completed 7,840 transfers of about 1 kB, one per group. Each of the nodes that never stopped completed 1,300 or 2,600,
-which is unexplained and the first thing to examine.
+**Fix.** A sole node that is down waits as long as its repair would take. [Entries also outlast the node's return](../small-gaps.md#after-the-return). On saturated cores recovery is still slow.
 
-**Test.** None.
+**Test.** `TestNodeWithManyGroupsReturnsFromAShortOutageWithoutTransfers`, and those of [repair by risk](../repair-by-risk.md).
