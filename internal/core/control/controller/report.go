@@ -19,6 +19,8 @@ const (
 	// The report of a move waits reportDelayPerMove for each move that has none yet.
 	reportDelayPerMove = 5 * time.Millisecond
 	maxReportDelay     = 250 * time.Millisecond
+	// In a smaller cluster than minBatchedCreationNodeCount, few nodes lead the groups of a new topic, and few store each view.
+	minBatchedCreationNodeCount = 16
 	// verificationDelay lets the reports of nodes that return together share a review.
 	verificationDelay = 50 * time.Millisecond
 	// proposalRetryDelay follows a proposal that failed or changed nothing.
@@ -137,13 +139,17 @@ func (c *Controller) queueReport(report metadata.ReportGroup) {
 	}
 }
 
-// getReportDelay lets the report of a move wait for those of the other open moves. Each
+// getReportDelay lets the report of a move wait for those of the other open moves, and that of a new group for the other new ones. Each
 // command makes the affected nodes store their views and reconcile all their replicas.
 func (c *Controller) getReportDelay(report metadata.ReportGroup) time.Duration {
-	if report.MoveVersion == 0 || report.IsSealed {
+	awaitedCount := c.view.CountMoves()
+	switch {
+	case report.IsSealed, report.MoveVersion == 0 && c.view.CountNodes() < minBatchedCreationNodeCount:
 		return 0
+	case report.MoveVersion == 0:
+		awaitedCount = c.view.CountCreatingGroups()
 	}
-	return min(time.Duration(c.view.CountMoves()-len(c.unappliedReports))*reportDelayPerMove, maxReportDelay)
+	return min(time.Duration(awaitedCount-len(c.unappliedReports))*reportDelayPerMove, maxReportDelay)
 }
 
 // commitReports keeps one command in flight, so batches grow with the report rate.

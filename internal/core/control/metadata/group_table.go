@@ -77,6 +77,9 @@ func (t *groupTable) SharedGroups() iter.Seq[*Group] { return t.groups.Values() 
 // HasCreatingGroups reports whether IsCreating holds for any group.
 func (t *groupTable) HasCreatingGroups() bool { return t.creatingGroupCount > 0 }
 
+// CountCreatingGroups returns the number of groups for which IsCreating holds.
+func (t *groupTable) CountCreatingGroups() int { return t.creatingGroupCount }
+
 // CountMoves returns the number of open moves.
 func (t *groupTable) CountMoves() int { return t.movingGroupCount }
 
