@@ -26,3 +26,20 @@ A window's maximum needs no histogram, and is a higher quantile on a node with m
 and its peaks set the p99.9. Copies keep those steps, because a drain has a deadline.
 
 The cost is the rate of a transfer that does delay the tail, and of any on a machine whose p99.9 is 40 times its median. Reserved rates are unchanged.
+
+## Real processes
+
+`bench/compaction --keys 1000000 --baseline 4s`, with only this change between the two builds, at a load average of 60 to 150:
+
+| | Cleaning, MB/s | p99.9 before the pass; during it, ms |
+| --- | --- | --- |
+| The mean | 39, 46, 32 | 21; 40 and 37; 14 and 31; 62 |
+| Also the tail | 49, 57, 50 | 16; 18 and 13; 23 and 9; 14 |
+
+So noise does not starve a pass. These tails belong to the other work on the machine, and **show neither a gain nor that the aim of 1.25 is met.** Uploads were not measured. One further run never ended, because the benchmark
+polled a node that had handed the partition over. It now looks the leader up for each poll.
+
+## What this cannot do for rebuilds on one disk
+
+A refill there runs at its reserved rate already, which no signal lowers. In the disk's [slow episodes](disk-scheduling.md#what-stands-in-the-way-of-a-ratio-of-2) of 7 to 17 s, it could yield only its lead, which grows by 60 MB a second: after 5 s,
+that is a pause of 1.6 s. One bad second sets the p99.9 of such a run. So a rate that falls below the reservation was not built, and the ratio of 2 stays missed after the window and the paced writeback.

@@ -54,6 +54,18 @@ On twelve eight-core machines with 5,000 replicas each, two refills ran at 126 a
 Three nodes on tmpfs held 10,000 partitions of two replicas at 4,000 appends/s, and a fourth joined and was stopped for half of the time. At a load average of 160 to 240, it had its 5,000 replicas after 19.5 and 28.1 s before both
 changes, and after 17.4 and 14.2 s with them. Before, it ran out of copies over 20 times per refill, and afterwards at most once. Separate machines have not run this.
 
+## A second processor on one core
+
+With `GOMAXPROCS=1`, the runtime polls sockets only when no goroutine can run, or after 10 ms, so I expected a copy to delay the loop. The same copy ran on tmpfs with one core per node and 300 appends/s, at a load average of 65 to 130.
+
+| `GOMAXPROCS` | Append p99.9, ms | CPU s per GB of both nodes |
+| --- | --- | --- |
+| 1 | 99, 52, 140 | 4.8, 4.9, 5.5 |
+| 2 | 57, 82, 36 | 5.7, 5.4, 5.8 |
+| 4 | 54, 83, 88 | 5.3, 5.7, 6.1 |
+
+The cost is about a tenth, and the gain within the noise. The default stays until a quiet machine has repeated this.
+
 ## What stands in the way
 
 A tenth less of the node's CPU time is 3 to 4% of such a machine, and the slowest receiver lacked 17%. A receiver whose host withholds a quarter of two cores can therefore still miss the promise.

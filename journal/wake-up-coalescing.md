@@ -53,3 +53,8 @@ got 2,400 against 3,600.
 One synchronous append costs about 90 context switches and 3.3 ms of CPU time across six nodes. A single thread that polls
 the sockets and submits the WAL's writes asynchronously would avoid most of them. It would replace Go's network poller and
 need a non-blocking TLS layer, and was not built.
+
+## An idle node of the fourth release
+
+Five nodes with 62 partitions and `GOMAXPROCS=1` idled beside five of 00061e2 for 20 s. Each took 2.1 ms of CPU time and 28 context switches a second, against 1.7 and 18. Under `perf` it was 4.4 against 3.6 ms.
+Heartbeats and their sockets are most of both. The profile has no large new part: `/proc/stat` for the steal time has 3%, and the tasks that leaders plan each second 3%. The difference is 0.04% of a core, and nothing was changed for it.

@@ -153,16 +153,19 @@ func (t *table) compact(ctx context.Context) (time.Duration, error) {
 		return 0, fmt.Errorf("enable compaction: %v: %w", responses, err)
 	}
 	startTime := time.Now()
-	topics, err := admin.ListTopics(ctx, tableTopic)
-	if err != nil {
-		return 0, err
-	}
 	partition := kmsg.NewFetchRequestTopicPartition()
 	partition.FetchOffset, partition.PartitionMaxBytes = t.markerOffset, 1
 	for ; ; time.Sleep(pollInterval) {
-		request := kmsg.NewPtrFetchRequest()
-		request.Topics = []kmsg.FetchRequestTopic{{Topic: tableTopic, TopicID: topics[tableTopic].ID, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-		response, err := request.RequestWith(ctx, t.client.Broker(int(topics[tableTopic].Partitions[0].Leader)))
+		// A node that stalls hands its leaders over. admin would answer from a cache.
+		lookup := kmsg.NewPtrMetadataRequest()
+		lookup.Topics = []kmsg.MetadataRequestTopic{{Topic: new(tableTopic)}}
+		metadata, err := lookup.RequestWith(ctx, t.client)
+		if err != nil {
+			return 0, err
+		}
+		topic, request := metadata.Topics[0], kmsg.NewPtrFetchRequest()
+		request.Topics = []kmsg.FetchRequestTopic{{Topic: tableTopic, TopicID: topic.TopicID, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+		response, err := request.RequestWith(ctx, t.client.Broker(int(topic.Partitions[0].Leader)))
 		if err != nil {
 			return 0, err
 		}
