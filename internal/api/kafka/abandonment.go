@@ -95,7 +95,7 @@ func (a *abandonment) extendObservation(endTime time.Time) {
 // resolved and its ticket is reserved. It is safe for concurrent use.
 func (c *connection) isAbandoned() bool {
 	c.abandonment.detectHiddenClose(time.Now())
-	return c.disconnectIfSuspected() || c.isClosed() || c.isRevoked()
+	return c.disconnectIfSuspected() || c.isClosed() || c.login.isRevoked()
 }
 
 // isClosed reports whether either end has visibly closed the socket. It is safe for concurrent use.
@@ -128,7 +128,7 @@ func (c *connection) disconnectIfSuspected() bool {
 
 // checkPrincipal precedes the start and the execution of each request.
 func (c *connection) checkPrincipal() error {
-	if c.isRevoked() {
+	if c.login.isRevoked() {
 		return errRevoked
 	}
 	return nil

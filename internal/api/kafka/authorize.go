@@ -71,17 +71,6 @@ type authorizer struct {
 	mayLackRules atomic.Bool
 }
 
-// setPrincipal completes the login.
-func (c *connection) setPrincipal(principal *auth.Principal) {
-	config := &c.server.config
-	getRules := func() *acl.Table { return nil }
-	if config.Authenticator != nil {
-		getRules = config.Authenticator.GetACLs
-	}
-	c.login.session = access.NewSession(principal.Name, principal.Role, config.AccessPolicy, getRules)
-	c.login.principal = principal
-}
-
 // prepareAuthorized gives received its authorizer, and prepares request.
 func (c *connection) prepareAuthorized(api *api, received *call, request kmsg.Request) {
 	received.client, received.api = c, api

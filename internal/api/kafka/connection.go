@@ -45,11 +45,10 @@ type connection struct {
 	hasClientFinished bool
 
 	// Only the reader uses these fields.
-	input         *wire.Reader
-	refreshedAt   time.Time // by requestMetadataRefresh
-	hasLossRisk   bool      // reportLossRisk has counted the connection
-	isEstablished bool      // the client has sent a request beyond ApiVersions and its login
-	workBytes     int       // since the last yield
+	input       *wire.Reader
+	refreshedAt time.Time // by requestMetadataRefresh
+	hasLossRisk bool      // reportLossRisk has counted the connection
+	workBytes   int       // since the last yield
 
 	// Only the writer uses these fields.
 	output           *wire.Writer
@@ -77,9 +76,7 @@ func newConnection(server *Server, owner *shard, socket net.Conn) *connection {
 	}
 	c.output = wire.NewWriter(socket, c.traces.recordUnsent)
 	c.closeContext, c.close = context.WithCancel(server.closeContext)
-	if server.config.Authenticator == nil {
-		c.setPrincipal(&anonymousPrincipal)
-	} else {
+	if c.login = newLogin(&server.config, socket); server.config.Authenticator != nil {
 		c.closeContext = wire.WithUser(c.closeContext, &c.login)
 	}
 	c.readContext, c.stopReading = context.WithCancel(c.closeContext)

@@ -81,7 +81,7 @@ func (c *connection) enforceTimeouts() {
 		s.counters.stalledConnectionCount.Add(1)
 		s.config.Logger.Warn("closing a stalled Kafka connection", "client_address", c.socket.RemoteAddr().String())
 		c.close()
-	case c.isRevoked():
+	case c.login.isRevoked():
 		c.close()
 	case c.pipeline.callCount == 0 && c.input.AdvanceIdleTime() >= s.config.IdleTimeout:
 		c.stopReading()

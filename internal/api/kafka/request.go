@@ -10,7 +10,6 @@ import (
 	"github.com/churnlog/churnlog/internal/api/kafka/wire"
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/platform/connlimit"
-	"github.com/churnlog/churnlog/internal/platform/tlsconn"
 )
 
 const (
@@ -21,9 +20,7 @@ const (
 
 // readRequests starts requests until an error ends the connection's input.
 func (c *connection) readRequests() (err error) {
-	if secured, isTLS := c.socket.(*tlsconn.Conn); isTLS {
-		err = c.completeHandshake(secured)
-	}
+	err = c.login.completeHandshake(c.readContext, c.reader)
 	for err == nil && c.readContext.Err() == nil {
 		switch {
 		case c.pipeline.callCount == maxPipelinedRequestCount:
@@ -85,11 +82,12 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return c.reserveCall(received, 0)
 	case api == nil || !api.supportsVersion(version):
 		return fmt.Errorf("API key %d (%s) version %d is not supported: %w", key, key.Name(), version, wire.ErrMalformed)
-	case api.requiresLogin() && !c.login.isComplete():
-		return fmt.Errorf("%w: the client sent %s without a SASL login", errAuthenticationFailed, key.Name())
-	case api.requiresLogin() && c.isSessionExpired():
-		return errSessionExpired
-	case key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil && !c.awaitJoin():
+	case api.requiresLogin():
+		if err := c.login.checkRequest(key); err != nil {
+			return err
+		}
+	}
+	if key != kmsg.ApiVersions && c.server.config.Cluster.GetView() == nil && !c.awaitJoin() {
 		c.server.stopListeningUntilJoined()
 		return errNotMember // a disconnect makes the client try another bootstrap address
 	}
@@ -109,8 +107,8 @@ func (c *connection) prepareRequest(received *call, message []byte) error {
 		return fmt.Errorf("%s version %d: %w: %w", key.Name(), version, err, wire.ErrMalformed)
 	}
 	api.requestCount.Add(1)
-	if !c.isEstablished && api.requiresLogin() {
-		c.isEstablished = true
+	if !c.login.isEstablished && api.requiresLogin() {
+		c.login.isEstablished = true
 		connlimit.MarkEstablished(c.socket, c.input.GetIdleTime)
 		c.shard.deliveries.establishedCount.Add(1)
 	}
