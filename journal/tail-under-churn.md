@@ -117,3 +117,26 @@ Part of the gain is in the harness, which now frees a wiped node's files gradual
 The steady outlier is the second of its kind: the run with 67 ms above had a steady p99.9 of 218. That one was put down to a busy host, but
 this host was quiet. The slowest 120 appends lie within 12 ms of each other, which at 10,000/s means that all traffic stopped for
 250 ms. That points to the shared disk or the client process. I have not traced it.
+
+## After the changes to refills, pacing and handovers
+
+`bench/run.sh --rate 20000 --rebuilds 3 --duration 30s` on a quiet 32-core machine, three alternating runs. 18a2c1e has [the changes to refills](starved-receivers.md), [pacing by the tail](pacing-by-the-tail.md),
+[paced handovers](mass-handovers.md) and other work, and none was timed alone. Each cell has the append's p50 / p99 / p99.9 / worst in ms.
+
+| | abf7381 | 18a2c1e |
+| --- | --- | --- |
+| Steady | 5.3 / 23 / 38 / 67; 4.6 / 30 / 42 / 57; 4.3 / 304 / 513 / 574 | 5.7 / 46 / 86 / 120; 5.0 / 29 / 71 / 96; 3.8 / 24 / 90 / 135 |
+| Churn | 12 / 450 / 728 / 991; 11 / 553 / 697 / 937; 8.4 / 89 / 128 / 246 | 7.9 / 176 / 326 / 456; 15 / 123 / 193 / 347; 8.4 / 177 / 257 / 365 |
+
+**The ratios are 3.8, 2.7 and 2.9, against an aim of 2, and the steady p99.9 was higher in two of three pairs.** Refills of 2.2 to 2.7 GB took 10 to 12 s, and the slowest ran at 172 MB/s.
+
+| The slowest 0.1% of 18a2c1e | WAL sync, ms | Beside a checkpoint | Beside other work |
+| --- | --- | --- | --- |
+| Steady | 64 to 72, against 26 to 34 before | 38 to 64% | |
+| Churn | 126 to 150 | 89 to 93%, for 35 to 45% of the time | An outgoing copy 50 to 97%, a deletion up to 89% |
+
+- No commit between the two changes when a checkpoint, a writeback or a deletion runs. The steady p99.9 of this setup has [ranged from 19 to 929 ms](disk-scheduling.md#measurements), so three pairs neither show nor exclude a regression.
+  One candidate is the backlog reader, which now yields to the tail and so may read for more of the phase.
+- A slow disk also prolongs checkpoints, so their share overstates them as a cause. They do force the writeback that congestion has postponed, for about a third of the replicas in 10 s: by calculation 30 MB/s, beside 380 of copies.
+- A node of this setup cycles through its WAL budget in about 30 s, which is also the period of [the disk's slow episodes](disk-scheduling.md#the-disk-slows-down-every-30-s). Those were put down to the host. Neither a run with another budget
+  nor postponing checkpoints under congestion has been tried.
