@@ -75,3 +75,21 @@ A client counts as waiting while its socket is open, with three exceptions:
   receive buffer hides a close.
 
 Such a change gets a retriable error, and the node then closes the connection. Reads and appends are served until then.
+
+## Details: Admin connections
+
+A change is dropped if its client closes the connection, or pipelines over 48 KiB behind it, before the node has submitted it.
+A node closes the connection after it has answered a change with status 503.
+
+## Details: Outcomes for consumer groups
+
+| Case | Outcome |
+| --- | --- |
+| The leader had accepted a commit when its node, quorum or connection failed | NOT_COORDINATOR. As in Kafka, the commit may take effect, but not after a later one. |
+| A client closes its connection without waiting for the response | A commit may be dropped. A member's LeaveGroup is executed. |
+| The round trip from the node to the leader exceeds 2 s | NOT_COORDINATOR, without effect. |
+| The network delays a client's close; a client gives up without an error and keeps the connection; or it gives up within 1 s, behind a full receive buffer | Not covered: a commit has no deadline or sequence, so the node cannot tell that request from a new one. |
+
+For each change, a node reserves a *ticket* at the shard's leader, checks that the client still
+waits, and only then sends the change. Accepting it revokes the earlier tickets for the same partitions or member. If the client may have left, as after an earlier NOT_COORDINATOR on that connection, the change gets a
+retriable error and the node closes the connection.

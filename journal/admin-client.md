@@ -32,3 +32,26 @@ The client retries these two refusals for 5 s. With six processes on loopback an
 
 `drain` also waits 2 s for a dead holder of the name to be replaced. `remove` does not: waiting would make it remove the
 rebuilt node instead of the dead one.
+
+## Details: Retries of commands
+
+A command retries retryable errors until its timeout, and goes to the next address after each, or after 2 s without a
+response. It also learns the other nodes' addresses, so `node remove --wait` can start through the node that it removes.
+If a response is lost and another client may have reversed the change since, the command fails instead of [repeating](../docs/admin-api.md#retries) it.
+A wait prints its progress, and on timeout what blocks it.
+
+## Details: Voters of a stop check
+
+`check-stop` and `maintenance` count a voter only if it answers, is caught up, and is not recovering, exiting or in maintenance. It is caught up
+if it syncs, within 1 s, all that was committed before the check. A voter with a full disk does not count while its group accepts appends.
+One of the counted voters must have working links to a quorum of them. A group that is moving needs a majority of both its old and its new voters. A group of one or two replicas never passes.
+
+## Details: Limits of the admin API
+
+| Limit | Value | Beyond it |
+| --- | --- | --- |
+| Time to receive 64 KiB of a response | 10 s | Connection closed. |
+| Unsent responses of over 64 KiB | 64 MiB | A further one waits, and closes the connections that have taken over 1 s. |
+| Concurrent requests that list or describe topics; replicas; one consumer group; all groups | 16; 8; 4; 1 | The request waits. |
+
+A [full listener](../docs/deployment.md#open-files) also evicts connections that have waited for their client or their turn for 1 s.

@@ -37,3 +37,17 @@ noisy, and show only that time grows linearly and memory is bounded. Each cell i
 | 1,000,000 | 2.0 s, 127 MiB | 1.9 s, 31 MiB | 5.1 s, 39 MiB | 17 s, 33 MiB |
 
 JSON input costs eight times as much as plain lines. It was not optimized.
+
+## Details: Partition counts and input
+
+A node can have missed added partitions, so without `--partition` both commands ask all nodes to confirm the count with the controller.
+`append` does so before it hashes the first key, and fails after `--timeout`. After 2 s `read` prints the known
+partitions and keeps asking. It fails after `--timeout`, or if it then finds further partitions with records.
+
+`append --help` describes `--key`, `--key-separator`, `--header`, `--spread` and `--raw`. `--json` reads [JSON lines](../docs/cli.md#json-lines). With `--allow-stale`, after 2 s without a
+controller it warns and hashes keys over the highest known count, so equal keys can reach different partitions. A record must be 100 bytes smaller than
+`--max-batch-bytes`, whose default is the topic's limit, or 1 MiB + 12 if the node does not answer within 2 s.
+
+Spaces in a line are part of the record, but `--json` and `--key-separator` skip a line that has nothing else. UTF-16 input is refused. So are
+lines that end in a lone CR, which `append` recognizes by a CR within the first record, before a further key separator, or between JSON objects. At an invalid or oversized line, `append` names it and
+stops with exactly the earlier lines appended.

@@ -101,3 +101,33 @@ One run of the first on an idle 8-core AMD EPYC virtual machine:
 | 1,000 × 1 | 1.9 s | 2.2 s | 583 ms | 250 MiB |
 | 1 × 50 | 1.1 s | 3.0 s | 4 ms | 4 MiB |
 | 1 × 500 | 1.5 s | 3.1 s | 19 ms | 18 MiB |
+
+## Details: Reactions to a redirection
+
+| Client | Reaction to that heartbeat |
+| --- | --- |
+| franz-go, sarama, librdkafka, kafka-python | Finds the new coordinator and continues. |
+| Java | Disconnects, which fails the `commitAsync` calls in flight with a retriable error. Until the node exits, it therefore redirects only after 100 ms without a commit. |
+| kafkajs | Commits, waits for its fetches, and joins again. |
+| kafka-go | Joins again, and resumes at its committed offsets. It delivers a record twice if that is read during the rejoin. |
+
+Such a rejoin returns the current generation and assignment, and the other members do not notice it.
+[Clients](../docs/clients.md) has the delays and the known defects of each.
+
+## Details: What starts a classic rebalance
+
+| Event | Rebalance |
+| --- | --- |
+| A member joins or leaves, or its session times out | Yes. An empty group first waits until no member has arrived for 1 s. |
+| A member joins again with other metadata, as after a cooperative revocation | Yes |
+| A member joins again with the same metadata | Only if its assignment has a topic outside its subscription |
+| A static member restarts | Only if its predecessor was revoking partitions; not for another subscription, as in Kafka. Its predecessor gets FENCED_INSTANCE_ID. |
+| In either of the last two cases, the group's leader then assigns another set of partitions | Yes |
+| The leader of a group whose protocol type is not `consumer` joins again | Yes |
+
+## Details: Shares
+
+A group counts for
+the last user who enlarged it. Shares apply from cluster version 2, and neither to the role `admin` nor without a secret.
+From version 3, each user is guaranteed 2 MiB of a shard divided by the number of users. Beyond that, all users together get
+what admins leave of 10 MiB. The members of their existing groups get 2 MiB together, also in a shard that admins have filled.

@@ -67,3 +67,25 @@ clients logged in, and another appended for 6 s. Old and new alternated three ti
 | | By the run queue | 38 to 49 ms | 5.5 to 5.9 s |
 
 A factor of 8 needed 5.4 to 6.6 s on the whole core, for a slowest append of 18 to 35 ms. Session resumption was not tried: new clients have no session, and it would let a connection outlast a rotated secret.
+
+## Details: Limits before authentication
+
+Each listener has its own limits, and authenticated connections do not count toward them.
+
+| Limit | Value | Beyond it |
+| --- | --- | --- |
+| Connections | 1,024 | New ones wait. One without a TLS ClientHello is closed for them after 200 ms, and any but the oldest 512 after 3 s. |
+| New connections | 50 to 500 per second and core, so that logins take about a third of a busy core | New ones wait. |
+| Time | 10 s | Connection closed. |
+| Input, with the TLS handshake | 32 KiB | Connection closed. |
+| Kafka requests | 8, of 4 KiB each, or 8 KiB with a token | Connection closed. |
+| Concurrent key derivations, per node | A quarter of the cores, at least 1 | The login waits up to 2 s. |
+
+SCRAM costs a node no key derivation. `PLAIN` and HTTP Basic cost one for a wrong password and for the first use of a correct one.
+
+## Details: Measuring the cost of TLS
+
+These benchmarks run with and without TLS:
+
+    go test -run '^$' -bench 'Frames|Produce|Fetch' ./internal/core/peer/network ./internal/api/kafka
+    go test -run '^$' -bench Connect -benchtime 1x ./internal/api/kafka
