@@ -32,6 +32,19 @@ In the queueing model of `scheduler_test.go`, with a usual p99 of 8.0 ms and fou
 | The same | 1% | 20.8 | 0.83 |
 | **1.5 times, plus 3 ms** | 1% | 15.1 | 0.85 |
 
+`bench/tenants.sh` had four nodes on three cores and tmpfs, on a machine with a load average of 60 to 80. The quiet user's p99 alone was 14 to 16 ms, of which 10 are linger. Three alternating runs of 8 s per phase:
+
+| The other user | Quiet append p99 without, ms | With | The other's MB/s without | With |
+| --- | --- | --- | --- | --- |
+| Appends | 237, 258, 239 | 30, 29, 27 | 204, 122, 82 | 85, 72, 68 |
+| Reads | 211, 203, 154 | 50, 44, 23 | 890, 991, 786 | 433, 208, 187 |
+
+So the p99 is 1.8 to 1.9 times the usual beside appends, and 1.7 to 3.1 times beside reads, against an aim of 2. The readers kept less than half of their rate, probably because the capacity was measured
+while they started. At a load average of 200, one run had 126 and 166 ms. For two topics of one user, one run had 83 and 51 ms, at 221 and 843 MB/s.
+
+**On a shared disk, a user's own topics are still not protected well.** With the setup of the problem above, the quiet p50 rose 7, 7 and 1.8 times, the last with starved clients. In the traced run the limit held it at 24 to 56 ms
+for some seconds. Then the disk slowed down, the review ended the limit, and the next took 3 s to start. Pausing the busy tenants whenever the queue returned cost 5 points of utilization in the model, and gave 4, 6 and 2 times on a busier machine, so it was not kept.
+
 On 12 machines, overloaded nodes sent 500 to 650 MB/s of Fetch responses while they appended 39 MB/s, with 470 new connections a second. franz-go probably discarded responses at each
 leader change. A new connection to an overloaded node now starts at 64 KiB and doubles. Its effect on those machines was not measured separately.
 

@@ -61,7 +61,7 @@ Balance moved each back, so the cluster was healthy after 37 to 148 s. It had ta
 | Start at 10 s, at a low rate | Protects few groups, and still moves hundreds twice. |
 | **Wait as long as the repair would take, 2 ms per replica** | Chosen. It at most doubles the time at risk, changes nothing up to 5,000 replicas, and ends with a second failure. |
 
-On five cores of a busy machine, no replica moved afterward, and the cluster was healthy after 45, 6.8 and 10.6 s. The first of those runs overlapped a checkpoint of all replicas, and was not traced.
+On five cores of a busy machine, no replica moved afterward, and the cluster was healthy after 45, 6.8, 10.6, 18.1 and 14.6 s. The first of those runs overlapped a checkpoint of all replicas, and was not traced.
 
 ## The default replica count
 

@@ -326,6 +326,7 @@ func (c *Core) Start() error {
 		Transport: c.Transport,
 		Host:      c.Host,
 		Cluster:   c.Agent,
+		Logger:    environment.Logger,
 	})
 	c.ZoneReads = zoneread.NewService(zoneread.Config{Loop: environment.Loop, Host: c.Host, Cluster: c.Agent, Router: c.Router, Random: environment.Random})
 	c.Verifier = verify.NewService(verify.Config{

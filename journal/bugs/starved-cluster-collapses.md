@@ -38,6 +38,9 @@ The machine's load average was 100 to 250, and each run ended about 90 s after t
 
 The longer idle timeout was a wrong guess: it saved handshakes, but kept 1,000 links whose heartbeats alone filled the core.
 
-**Still open.** One run of seven did not recover, for an unknown reason. **Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
+**Still open.** One run of seven did not recover, nor one of three later ones; the other two took 9 and 21 s. In that run, nodes entered the starved state 75 times in a minute, and
+closed 464 links for silence. So they probably leave it while their peers are still late. A hold time that doubles with each relapse is the next thing to try.
+
+**Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
 
 **Test.** `TestStarvedNodesNeedOneDialPerLink` fails without the fix. No test shows the collapse, because simulated handshakes take no CPU time.

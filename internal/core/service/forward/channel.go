@@ -132,6 +132,9 @@ func (c *channel) finishCall(callID uint64, document []byte, err error) {
 
 // HandleClose implements network.Handler.
 func (c *channel) HandleClose(err error) {
+	if c.isOpen && len(c.calls) > 0 && !c.router.isClosed {
+		c.router.config.Logger.Info("lost a forwarding connection with unanswered requests", "peer_node_id", c.nodeID, "request_count", len(c.calls), "error", err)
+	}
 	delete(c.router.channels, c.nodeID)
 	c.endpoint.closeConnection()
 	c.failCalls(err)

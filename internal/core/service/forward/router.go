@@ -16,6 +16,7 @@ package forward
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -60,6 +61,7 @@ type Config struct {
 	Transport *transport.Transport
 	Host      *replica.Host
 	Cluster   Cluster
+	Logger    *slog.Logger
 }
 
 // Stats holds the gauges and counters of a Router.
