@@ -64,23 +64,10 @@ func (s *topicService) createTopic(request *http.Request) (Topic, error) {
 			return Topic{}, err
 		}
 	}
-	retentionTime, err := body.getRetentionTime()
+	overrides, err := s.parseSettings(request.Context(), body.TopicSettings)
 	if err != nil {
 		return Topic{}, err
 	}
-	remote, err := s.parseRemoteChange(request.Context(), body.RemoteTopicSettings)
-	if err != nil {
-		return Topic{}, err
-	}
-	cleanup, err := s.parseCleanupChange(request.Context(), body.CleanupSettings)
-	if err != nil {
-		return Topic{}, err
-	}
-	overrides := &cleanup
-	if overrides.LeaderZone, err = s.parseLeaderZone(request.Context(), body.LeaderZone); err != nil {
-		return Topic{}, err
-	}
-	overrides.RetentionTime, overrides.RetentionBytes, overrides.Remote = retentionTime, body.RetentionBytes, remote
 	// In these, 0 selects the default too.
 	overrides.PartitionCount, overrides.ReplicaCount = omitZero(&body.PartitionCount), omitZero(body.ReplicaCount)
 	overrides.MaxBatchBytes = omitZero(body.MaxBatchBytes)
@@ -99,19 +86,7 @@ func (s *topicService) alterTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
-	retentionTime, err := body.getRetentionTime()
-	if err != nil {
-		return Topic{}, err
-	}
-	remote, err := s.parseRemoteChange(request.Context(), body.RemoteTopicSettings)
-	if err != nil {
-		return Topic{}, err
-	}
-	cleanup, err := s.parseCleanupChange(request.Context(), body.CleanupSettings)
-	if err != nil {
-		return Topic{}, err
-	}
-	leaderZone, err := s.parseLeaderZone(request.Context(), body.LeaderZone)
+	alteration, err := s.parseSettings(request.Context(), body.TopicSettings)
 	if err != nil {
 		return Topic{}, err
 	}
@@ -119,18 +94,28 @@ func (s *topicService) alterTopic(request *http.Request) (Topic, error) {
 	if err != nil {
 		return Topic{}, err
 	}
-	return s.changeTopic(request, topic.Name, topic.ID, controller.Request{AlterTopic: &controller.AlterTopic{
-		ID:             topic.ID,
-		ReplicaCount:   body.ReplicaCount,
-		RetentionTime:  retentionTime,
-		RetentionBytes: body.RetentionBytes,
-		MaxBatchBytes:  body.MaxBatchBytes,
-		PartitionCount: body.PartitionCount,
-		Remote:         remote,
-		Compaction:     cleanup.Compaction,
-		SegmentBytes:   cleanup.SegmentBytes,
-		LeaderZone:     leaderZone,
-	}})
+	alteration.ID, alteration.PartitionCount = topic.ID, body.PartitionCount
+	return s.changeTopic(request, topic.Name, topic.ID, controller.Request{AlterTopic: alteration})
+}
+
+// parseSettings returns the alteration that sets the fields which settings has.
+func (s *topicService) parseSettings(ctx context.Context, settings TopicSettings) (*metadata.AlterTopic, error) {
+	retentionTime, err := settings.getRetentionTime()
+	if err != nil {
+		return nil, err
+	}
+	remote, err := s.parseRemoteChange(ctx, settings.RemoteTopicSettings)
+	if err != nil {
+		return nil, err
+	}
+	alteration, err := s.parseCleanupChange(ctx, settings.CleanupSettings)
+	if err != nil {
+		return nil, err
+	}
+	alteration.ReplicaCount, alteration.MaxBatchBytes, alteration.Remote = settings.ReplicaCount, settings.MaxBatchBytes, remote
+	alteration.RetentionTime, alteration.RetentionBytes = retentionTime, settings.RetentionBytes
+	alteration.LeaderZone, err = s.parseLeaderZone(ctx, settings.LeaderZone)
+	return &alteration, err
 }
 
 // parseLeaderZone returns nil for nil.

@@ -32,7 +32,7 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 		countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum,
 		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup, countRewrite, countChunkedRewrite, countCompactedTable,
 		countAcquisition, countEpochCommit, countStaleEpoch, countMemberEviction, countGroupConversion, countDelayedHeartbeat,
-		countIdleRead, countLostIdleRead,
+		countIdleRead, countLostIdleRead, countReassignment,
 		countCommittedTransaction, countAbortedTransaction, countDelayedEnd, countFencedWorker, countRolledAbortRead,
 	} {
 		require.Positive(t, summary.Coverage[counterNames[covered]].Count, counterNames[covered])
