@@ -121,6 +121,7 @@ type Host struct {
 	wakeUp               *sched.Alarm
 	reconciliation       *reconciliation // or nil
 	nextReconciliationAt time.Time
+	earlyPreVotes        earlyPreVotes
 	readyReplicas        []*replica
 	replayQueue          deque.Deque[*replica]
 	completions          completions

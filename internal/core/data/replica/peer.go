@@ -120,6 +120,7 @@ func (h *Host) HandlePeerDown(nodeID identity.NodeID) {
 }
 
 func (h *Host) handleLinkChange(nodeID identity.NodeID, notify func(*raft.Group, identity.NodeID, time.Time)) {
+	h.earlyPreVotes = earlyPreVotes{} // no message outlasts its link
 	p := h.peers[nodeID]
 	if p == nil {
 		return
@@ -180,6 +181,7 @@ func (h *Host) deliverMessages(now time.Time) {
 			counts.staleCount++
 		default:
 			counts.droppedCount++
+			h.earlyPreVotes.addMessage(message, now)
 		}
 		clear(message.Entries)
 	}

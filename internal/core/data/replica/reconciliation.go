@@ -116,6 +116,7 @@ func (h *Host) applyAssignments(targets []*Assignment, maxChangeCount int, now t
 		default:
 			r := h.openReplica(*targets[0], now)
 			r.updateAssignment(*targets[0], now)
+			h.earlyPreVotes.deliverMessage(r, now)
 			next.appendReplica(r, targets[0])
 			targets = targets[1:]
 		}
