@@ -127,6 +127,7 @@ func TestTopShowsTheSelectedRange(t *testing.T) {
 	b.runActions(chromedp.Navigate(startMock(t) + "#top"))
 	b.waitForText(selectInCard("Traffic", "dl"), "^Appended 120 MiB/s Fetched 360 MiB/s .* Slowest 1% 93 ms Mostly on host-7 Mostly in wal_sync$")
 	b.waitForText(selectInCard("Busiest users", "tbody"), "^"+regexp.QuoteMeta(markupName)+" 30 MiB/s 90 MiB/s 25% ")
+	b.waitForText(selectInCard("Throttled clients", "tbody"), "^"+regexp.QuoteMeta(markupName+" quota "+markupName+" – 2.50 "))
 	b.clickElement(".ranges label")
 	b.waitForText(selectInCard("Busiest topics", "tbody"), "^topic-0 2.5 MiB/s 7.5 MiB/s 25% topic-1 ")
 	b.clickElement(selectInCard("Busiest partitions", "tbody a"))
