@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -64,6 +65,9 @@ func addQuotaChange(command *cobra.Command, verb string, change *admin.Quota, su
 		if len(arguments) > 0 && change.User == "" || command.Flags().Changed("client-id") && change.ClientID == "" {
 			return newUsageError("USER and --client-id must not be empty")
 		}
+		if change.QuotaEntity == (admin.QuotaEntity{}) {
+			return newUsageError("expected USER, --default-user, --client-id or --default-client-id")
+		}
 		entity, err := change.Parse()
 		if err != nil {
 			return usageError{err}
@@ -87,9 +91,12 @@ func newQuotaRateValue(target **int64) parsedValue[*int64] {
 		}
 		rate, err := parseSize[int64](strings.TrimSuffix(text, "/s"))
 		if err == nil && rate == 0 {
-			err = errors.New("a rate must be at least 1 byte per second, or " + noQuota)
+			err = errors.New("a rate must be at least 1 byte per second")
 		}
-		return &rate, err
+		if err != nil {
+			return nil, fmt.Errorf("%w; %q deletes the rate", err, noQuota)
+		}
+		return &rate, nil
 	}
 	return parsedValue[*int64]{target, "size", parse, formatQuotaRate}
 }
@@ -99,6 +106,18 @@ func formatQuotaRate(rate *int64) string {
 		return ""
 	}
 	return formatSize(*rate) + "/s"
+}
+
+// formatQuotaName quotes a name that equals the table's text for the default or for an omitted name.
+func formatQuotaName(name string, isDefault bool) string {
+	const defaultText = "(default)"
+	switch {
+	case isDefault:
+		return defaultText
+	case name == defaultText || name == "-":
+		return strconv.Quote(name)
+	}
+	return name
 }
 
 func newQuotaListCommand() *cobra.Command {
@@ -118,16 +137,11 @@ func newQuotaListCommand() *cobra.Command {
 			return err
 		}
 		list.Quotas = slices.DeleteFunc(list.Quotas, func(q admin.Quota) bool { return len(arguments) > 0 && q.User != "" && q.User != arguments[0] })
-		formatName := func(name string, isDefault bool) string {
-			if isDefault {
-				return "(default)"
-			}
-			return name
-		}
 		rows := [][]any{{"USER", "CLIENT_ID", "PRODUCER_RATE", "CONSUMER_RATE"}}
 		for _, q := range list.Quotas {
 			rows = append(rows, []any{
-				formatName(q.User, q.IsDefaultUser), formatName(q.ClientID, q.IsDefaultClientID), formatQuotaRate(q.ProducerByteRate), formatQuotaRate(q.ConsumerByteRate),
+				formatQuotaName(q.User, q.IsDefaultUser), formatQuotaName(q.ClientID, q.IsDefaultClientID),
+				formatQuotaRate(q.ProducerByteRate), formatQuotaRate(q.ConsumerByteRate),
 			})
 		}
 		return options.printResult(command, list, formatTable(rows))

@@ -27,4 +27,20 @@ func TestQuotasAreSetListedAndDeleted(t *testing.T) {
 	shell.requireExit(exitSuccess, "quota delete --default-user")
 	expected := admin.Quota{QuotaEntity: admin.QuotaEntity{ClientID: "importer"}, ProducerByteRate: new(int64(5000))}
 	require.Equal(t, []admin.Quota{expected}, requireDocument[admin.QuotaList](shell, "quota list").Quotas)
+
+	require.Contains(t, shell.requireExit(exitFailure, "quota delete --client-id Importer").stderr, "Run `churnlog quota list`")
+	shell.requireExit(exitSuccess, "quota set --client-id (default) --producer-rate 1")
+	require.Regexp(t, `\n- +"\(default\)" +1B/s`, shell.requireExit(exitSuccess, "quota list").stdout)
+}
+
+func TestUsageErrorsOfQuotasAndUsersNameTheAlternative(t *testing.T) {
+	t.Parallel()
+	shell := newTestShell(t, nodetest.StartCluster(t, 1)[0].AdminListenAddress)
+	for arguments, expected := range map[string]string{
+		"quota set --producer-rate 1":                        "expected USER, --default-user, --client-id or --default-client-id",
+		"quota set --default-user --producer-rate unlimited": `"none" deletes the rate`,
+		"user create billing@example.com --role read":        "only a user with --no-password",
+	} {
+		require.Contains(t, shell.requireExit(exitUsage, arguments).stderr, expected)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/node"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 	"github.com/churnlog/churnlog/internal/platform/logging"
 )
 
@@ -107,7 +108,7 @@ func addServeFlags(flags *pflag.FlagSet, config *node.Config) {
 	addString(&config.Tokens.KeySet, "oauth-key-set", "`path` or https URL of the JSON Web Key Set that verifies bearer tokens")
 	addString(&config.Tokens.Issuer, "oauth-issuer", "`value` that the claim iss of a token must have")
 	addString(&config.Tokens.Audience, "oauth-audience", "`value` that the claim aud of a token must include")
-	flags.StringVar(&config.Tokens.UserClaim, "oauth-user-claim", "sub", "`name` of the claim of a token that holds the user")
+	flags.StringVar(&config.Tokens.UserClaim, "oauth-user-claim", auth.DefaultUserClaim, "`name` of the claim of a token that holds the user")
 	addString(&config.RemoteCredentialsFile, "remote-credentials-file", "`file` with aws_access_key_id and aws_secret_access_key for remote storage in S3; reloaded on change")
 	flags.BoolVar(&config.UsesCloudRole, "remote-cloud-role", false, "use the AWS role of this instance, task or pod for remote storage in S3")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow non-loopback listeners without authentication or encryption")

@@ -53,7 +53,11 @@ client certificate or a token.`,
 		if *hasNoPassword {
 			validateName = metadata.ValidateSubjectName
 		}
-		if err := cmp.Or(validateName(request.Name), roleErr); err != nil {
+		nameErr := validateName(request.Name)
+		if nameErr != nil && metadata.ValidateSubjectName(request.Name) == nil {
+			nameErr = fmt.Errorf("%w; only a user with --no-password can have this name", nameErr)
+		}
+		if err := cmp.Or(nameErr, roleErr); err != nil {
 			return usageError{err}
 		}
 		if options.hasPasswordWithoutUser() {
@@ -122,7 +126,7 @@ func newUserListCommand() *cobra.Command {
 func newUserDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "delete NAME",
-		Short:   "Delete a user and its ACLs, and end its connections",
+		Short:   "Delete a user with its ACLs and quotas, and end its connections",
 		Example: "  churnlog user delete shipments --secret-file secret",
 		Args:    requireArguments("NAME"),
 	}

@@ -34,6 +34,7 @@ func TestValidateNamesTheInvalidSetting(t *testing.T) {
 		"--shutdown-timeout is -1s":          func(c *Config) { c.ShutdownTimeout = -time.Second },
 		"--removal-grace is -1s":             func(c *Config) { c.RemovalGrace = -time.Second },
 		"exclude each other":                 func(c *Config) { c.SecretFile, c.IsInsecure = "secret", true },
+		"--oauth-user-claim needs":           func(c *Config) { c.Tokens.UserClaim = "email" },
 		"need each other":                    func(c *Config) { c.SecretFile, c.KeyFile = "secret", "key" },
 		"--tls-cert-file needs --secret":     func(c *Config) { c.CertificateFile, c.KeyFile = "certificate", "key" },
 		`invalid node name "a/b"`:            func(c *Config) { c.Name = "a/b" },

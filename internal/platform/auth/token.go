@@ -34,6 +34,9 @@ var signatureAlgorithms = []jose.SignatureAlgorithm{
 // bearerMessagePattern matches the first message of RFC 7628. Its groups are the authorization ID and the token.
 var bearerMessagePattern = regexp.MustCompile(`^[ny],(?:a=([^,]*))?,\x01(?:[^\x01]+\x01)*?auth=(?i:bearer) +([^\x01 ]+)\x01(?:[^\x01]+\x01)*\x01$`)
 
+// DefaultUserClaim is the claim that holds the name of the user unless --oauth-user-claim is set.
+const DefaultUserClaim = "sub"
+
 // TokenConfig selects the JSON Web Tokens that identify users. The zero value accepts none.
 type TokenConfig struct {
 	// KeySet is the path or the URL of the issuer's JSON Web Key Set.
@@ -47,6 +50,9 @@ type TokenConfig struct {
 func (c TokenConfig) Validate() error {
 	switch {
 	case c.KeySet == "" && c.Issuer == "" && c.Audience == "":
+		if c.UserClaim != "" && c.UserClaim != DefaultUserClaim {
+			return errors.New("--oauth-user-claim needs --oauth-key-set, --oauth-issuer and --oauth-audience")
+		}
 		return nil
 	case c.KeySet == "" || c.Issuer == "" || c.Audience == "":
 		return errors.New("--oauth-key-set, --oauth-issuer and --oauth-audience need each other")
