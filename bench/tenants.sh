@@ -10,7 +10,7 @@ set -euo pipefail
 : "${NOISY_USER:=noisy}" "${APPEND_RATE:=1000000}" "${READER_COUNT:=100}"
 binary=$(realpath "${1:-bin/churnlog}")
 directory=$(mktemp -d -p "${TMPDIR:-/var/tmp}")
-trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory"' EXIT
+trap 'kill $(jobs -p) 2> /dev/null || true; wait; rm -rf "$directory"' EXIT
 
 list_addresses() { for index in 0 1 2 3; do echo "127.0.0.1:$((BASE_PORT + 10 * index + $1))"; done | paste -sd,; }
 run_admin() { "$binary" "$@" --admin "$(list_addresses 2)" --secret-file "$directory/secret"; }
