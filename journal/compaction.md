@@ -97,7 +97,16 @@ The same with `bench/compaction/run.sh` on an otherwise idle machine of 32 cores
 | 96 KiB | 64.6 | 1.29, 1.66 | 3.41, 3.88 | 48.3, 5.39 |
 
 **A pass raises p99.9 by a factor of 1.7 to 1.9, and the goal is 1.25.** The median rises by 19 to 31%, and `pacing.Meter` yields only when the mean rises
-by a third and by 0.5 ms. So it probably never slowed these passes. A meter that watches the tail is untried, and would cost cleaning rate.
+by a third and by 0.5 ms. So it probably never slowed these passes.
+
+Later, with the meter that watches the tail (3518593c) and without it (668858cb), alternately on a host that was noisy. p99.9 in ms before, during and after the pass:
+
+| Commit | Three runs | During, over the mean of the other two | MB/s |
+| --- | --- | --- | --- |
+| 668858cb | 16.4, 18.7, 12.8; 9.7, 7.3, 2.9; 13.2, 23.8, 13.4 | 1.28, 1.15, 1.80 | 49, 65, 47 |
+| 3518593c | 4.3, 13.1, 5.2; 11.2, 12.6, 7.6; 14.1, 16.5, 9.9 | 2.7, 1.34, 1.37 | 57, 57, 55 |
+
+That shows no gain, and the goal is still missed.
 
 The Raft log against a file copy, 1.5 million keys, on a replica that only receives:
 
