@@ -66,7 +66,7 @@ func TestDashboardFollowsARebuild(t *testing.T) {
 	b.waitForText(selectInCard("Topics", "tbody"), `events active 2 0 0 3 – –`)
 	b.waitForText(selectInCard("Partitions", "tbody"), `events/1 online( host-\d){4} \d`)
 	b.openPage("consumers")
-	b.waitForText(selectInCard("Consumer groups", "tbody"), "^"+regexp.QuoteMeta(markupName)+` Empty – 0 \d+ 2[1-9],\d{3}$`)
+	b.waitForText(selectInCard("Consumer groups", "tbody"), "^"+regexp.QuoteMeta(markupName)+` Empty classic – 0 \d+ 2[1-9],\d{3}$`)
 	b.clickElement("tbody a")
 	b.waitForText("section:has(input:focus) tbody", "^"+regexp.QuoteMeta(markupName)+` events/0 – – 2\d,\d{3} 2\d,\d{3} `+
 		regexp.QuoteMeta(markupName)+` events/1 – 19,000 20,000 1,000$`)

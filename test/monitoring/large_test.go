@@ -45,9 +45,9 @@ func checkTables(b *browser) {
 	b.openPage("moves")
 	b.waitForText("tbody", `^topic-1/0 – – repair blocked `+regexp.QuoteMeta(markupName)+`.* topic-0/10 host-7 #7 host-11 #11 evacuate copying 1 MiB/s 10 s 99% of 1,000 MiB`)
 	b.openPage("consumers")
-	b.waitForText(selectInCard("Consumer groups", "tbody"), "^group-99 Stable range 12 4 at least 4,950 group-98 Stable range 12 4 4,900")
+	b.waitForText(selectInCard("Consumer groups", "tbody"), "^group-99 Stable classic range 12 4 at least 4,950 group-98 Stable classic range 12 4 4,900")
 	b.clickElement("th:last-child button")
-	b.waitForText(selectInCard("Consumer groups", "tbody"), "^group-100 Stable range 12 4 not measured")
+	b.waitForText(selectInCard("Consumer groups", "tbody"), "^group-100 Stable classic range 12 4 not measured")
 
 	// A link selects host-2, but not host-20.
 	b.openPage("nodes")

@@ -192,7 +192,7 @@ func buildStorage() (content admin.RemoteStorage) {
 
 func buildConsumers() (content admin.DashboardConsumers) {
 	for index := range 1000 {
-		summary := admin.ConsumerGroupSummary{Name: fmt.Sprintf("group-%d", index), State: "Stable", Generation: 4, Protocol: "range", MemberCount: 12}
+		summary := admin.ConsumerGroupSummary{Name: fmt.Sprintf("group-%d", index), Type: "classic", State: "Stable", Generation: 4, Protocol: "range", MemberCount: 12}
 		if index >= 100 {
 			content.Unmeasured = append(content.Unmeasured, summary)
 			continue

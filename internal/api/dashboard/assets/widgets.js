@@ -22,7 +22,16 @@ const STATES_BY_SEVERITY = Object.entries({
     "aborting",
     "deleting",
   ],
-  info: ["copying", "reconfiguring", "moving", "creating", "PreparingRebalance", "CompletingRebalance", "Assigning", "Reconciling"],
+  info: [
+    "copying",
+    "reconfiguring",
+    "moving",
+    "creating",
+    "PreparingRebalance",
+    "CompletingRebalance",
+    "Assigning",
+    "Reconciling",
+  ],
   neutral: ["queued", "planned", "drained", "retired", "Empty"],
   ok: ["active", "joined", "reachable", "online", "Stable"],
 });
