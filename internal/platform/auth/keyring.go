@@ -46,7 +46,8 @@ type Keyring struct {
 	// clientAuthorities is nil without a ClientCAFile, and keySource without Tokens.
 	clientAuthorities *fileValue[clientAuthorities]
 	keySource         keySource
-	reloadWarnings    rate.Sometimes
+	// reloadWarnings has a limiter for each path, so that one invalid file does not suppress the warnings of another.
+	reloadWarnings map[string]*rate.Sometimes
 }
 
 // nodeKeys is what a node derives from one version of its secret file.
@@ -63,8 +64,10 @@ func OpenKeyring(config KeyringConfig) (*Keyring, error) {
 	if config.GetTime == nil {
 		config.GetTime = func() (time.Time, bool) { return time.Now(), true }
 	}
-	k := &Keyring{config: config}
-	k.reloadWarnings.Interval = minWarningInterval
+	k := &Keyring{config: config, reloadWarnings: map[string]*rate.Sometimes{}}
+	for _, path := range []string{config.SecretFile, config.CertificateFile, config.ClientCAFile, config.Tokens.KeySet} {
+		k.reloadWarnings[path] = &rate.Sometimes{Interval: minWarningInterval}
+	}
 	var err error
 	if k.keys, err = loadFileValue(k.deriveKeys, config.SecretFile); err != nil {
 		return nil, fmt.Errorf("--secret-file %q: %w", config.SecretFile, err)
@@ -158,7 +161,7 @@ func (k *Keyring) ReloadFiles() {
 
 func (k *Keyring) reloadFile(path string, reload func() (bool, error)) {
 	if isChanged, err := reload(); err != nil {
-		k.reloadWarnings.Do(func() {
+		k.reloadWarnings[path].Do(func() {
 			k.config.Logger.Warn("keeping the last valid content of a key file", "path", path, "error", err)
 		})
 	} else if isChanged {

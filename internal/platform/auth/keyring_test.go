@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,4 +147,21 @@ func TestProvidedCertificateIsReloadedOnceItMatchesItsKey(t *testing.T) {
 	holder, err := auth.LoadSecretCredentials(config.SecretFile)
 	require.NoError(t, err)
 	require.NoError(t, connectWithCredentials(t, keyring, holder))
+}
+
+func TestEachInvalidFileIsLoggedOncePerInterval(t *testing.T) {
+	var logs strings.Builder
+	config := auth.KeyringConfig{
+		SecretFile: authtest.GenerateSecretFile(t), Logger: slog.New(slog.NewTextHandler(&logs, nil)),
+		ClientCAFile: authtest.NewClientAuthority(t, "clients").File,
+		Tokens:       auth.TokenConfig{KeySet: authtest.WriteFile(t, []byte(`{"keys":[]}`))},
+	}
+	keyring, err := auth.OpenKeyring(config)
+	require.NoError(t, err)
+	for _, path := range []string{config.ClientCAFile, config.Tokens.KeySet} {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		keyring.ReloadFiles()
+		keyring.ReloadFiles()
+		require.Equal(t, 1, strings.Count(logs.String(), "path="+path+" "), logs.String())
+	}
 }
