@@ -97,6 +97,24 @@ A second full run, with that change, failed too. Its heap grew by 5.6% in the fi
 The third run passed, with 8.2% more heap and restarts of 28.1 and 28.6 ms. The heap grew by 2.16 MB instead of 2.48. New features had also raised the first sample
 from 23.5 to 26.3 MB; of the earlier one, that growth is 9.2%. Resident memory grew by 15%.
 
+## With every feature
+
+The cluster is now secured, and a restricted user runs ten transactions per second on a compacted topic and on one with remote storage. Every 2 s a new member of a group reads both, and an ACL is
+created and deleted. The two coordinators add 32 groups. All runs had a load average of 60 to 200 on 32 cores.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| Pools for copies and remote reads kept each goroutine that a burst had started. | 646 goroutines after 100 events, and 766 after 2,100. | The goroutine of an idle queue ends: 491 and 491. |
+| The scrub allocated 1 MiB a minute after the start, for its whole pass. | The heap grew by 18% if the first sample came before that minute, and shrank by 8% in a run where it came after. | The buffer is pooled. |
+| A frame between two collections keeps a pooled TLS buffer of 264 kB. | Six readings of one node ranged from 6.7 to 8.2 MB. | A sample takes the least of six. |
+
+The full run then still failed. The heap of five nodes was 32.0 MB after 100 events, 34.7 after 1,090, 34.8 after 6,040 and 35.7 after 10,000, which is 11.6%. All other limits held.
+Profiles of two nodes between 100 and 900 events show 260 and 300 kB more, of which no site has over 64 kB: goroutine descriptors, the arrays of Raft logs, trace totals and the dashboard's history.
+The last 1 MB of the full run was not profiled, so a slow leak is not excluded. The 30 minutes of the history were still filling.
+
+Resident memory grew from 237 to 276 MB. In one node of an earlier run, between 100 and about 4,000 events, the heap's arena went from 10 to 18 MB resident and from 28 to 57 MB reserved,
+the runtime's tables for it from 2.7 to 4.2, what is probably the profiler's table from 0.8 to 1.7, and the program's pages from 33 to 34. So it follows the heap's peak and its fragmentation.
+
 ## Details: Bloat
 
 The cluster has 12 nodes. Five *observed* nodes keep their processes, and seven are rebuilt concurrently.

@@ -130,12 +130,28 @@ on six nodes took 10.2 s and 9.7 CPU seconds at 10,000 partitions, and 9.2 s and
 | A model that outlasts its plan | Building it is now a quarter of the planning of a rebuild. The passes are the rest, and their cost follows the moves. |
 | Tolerating one more leader per topic | A drain among 30 nodes changes 5,983 preferred leaders for 1,667 on the node. With any tolerance it changed 4,675, and among 12 nodes 9,846 instead of 10,192. The rest passes leaders on between nodes that share no group. |
 | A controller leader without partitions below 32 nodes | In a drain, its loops took 2.6 CPU seconds, and those of the other eleven nodes 1.6 to 3.8. Each election of the controller would move a node's share of all leaders. |
-| Holding the messages for a replica that is about to open | By the code they are dropped and repeated after 50 ms, which may be half of a creation's 100 ms. |
+
+### One topic after another
+
+Among 30 nodes, a topic of 25 partitions took ten views, because each leader's report was a command. The preferred leader also campaigned before the other replicas were open, and waited for its retry.
+
+| 30 nodes | Simulated time; views | Real processes: time, CPU time of all, load average |
+| --- | --- | --- |
+| Before | 106 to 179 ms; 8 to 16 | |
+| From 16 nodes, reports wait for the other new groups | 104 to 149 ms; 3 to 5 | |
+| And a pre-vote waits for its replica | 53 to 135 ms; 2 to 4 | 187 ms, 0.58 s, 65; in a short run 116 ms, 0.45 s, 47 |
+
+Removing the pacing of relayed calls or of watches, or the deferral of commits, left at least 81 ms. Before both changes, real processes took 218 ms and 0.59 s at a load average of 77. So the gain is within the noise of this machine, and the 280 s for 1,400 topics have hardly improved. The time does not grow with
+the topics, and a third of the CPU time is socket calls. Requests of 200 topics create about 150 to 190 per second on six to twelve nodes.
 
 ### Many topics
 
 Three nodes created topics of one partition and one replica, from four clients. The first 20,000 took 41 CPU seconds and the fourth 127, at a load average of 130 to 210, where two rounds exceeded
 their 100 s. With about 90,000 topics a node had 500 MB, `status` took 3.7 s, and a Metadata response 0.4 s for 5.5 MB. An idle node used a quarter of a core.
+
+### Many consumer groups
+
+Three nodes refused the 385,394th group with ten offsets, after 82 s, and `status` named the full shard. One node had peaked at 1 GB. ListGroups then exceeded its limit of 32 MiB, by its error code, and failed.
 
 ## What still holds the loop
 
