@@ -1,5 +1,7 @@
 # Pacing background work by the tail
 
+Commit d0dfd1e has this, with its model. It is reverted, because real processes showed no gain.
+
 ## Problem
 
 [Compaction](compaction.md) raised the p99.9 of appends by a factor of 1.7 to 1.9, against an aim of 1.25, and their median by 19 to 31%. A transfer yielded only when the mean rose by a third.
@@ -20,7 +22,7 @@ Each row adds to the last, except for the two that were dropped.
 | The excess must also exceed the usual deviation of a maximum | 63; 1.49 | 158; 149; 137 |
 | The rate rises by 10% for 1 s after a decrease | 55; 1.44 | 153; 147; 103 |
 | For 2 s | 49; 1.27 | 154; 121; 63 |
-| **For 4 s** | 48; 1.15 | 153; 129; 46 |
+| For 4 s, as committed | 48; 1.15 | 153; 129; 46 |
 
 A window's maximum needs no histogram, and is a higher quantile on a node with more appends. With equal steps up and down, the rate settles where appends are slow for half of the time,
 and its peaks set the p99.9. Copies keep those steps, because a drain has a deadline.
@@ -38,6 +40,19 @@ The cost is the rate of a transfer that does delay the tail, and of any on a mac
 
 So noise does not starve a pass. These tails belong to the other work on the machine, and **show neither a gain nor that the aim of 1.25 is met.** Uploads were not measured. One further run never ended, because the benchmark
 polled a node that had handed the partition over. It now looks the leader up for each poll.
+
+A second series ran on a machine without other work, but on a noisy host, with `--keys 2000000 --baseline 6s`. The ratio is the p99.9 during the pass over the mean of those before and after it.
+
+| | Cleaning, MB/s | p99.9 before / during / after, ms | Ratio |
+| --- | --- | --- | --- |
+| 668858c, the mean | 49, 65, 47 | 16 / 19 / 13; 9.7 / 7.3 / 2.9; 13 / 24 / 13 | 1.28, 1.15, 1.80 |
+| 3518593, also the tail | 57, 57, 55 | 4.3 / 13 / 5.2; 11 / 13 / 7.6; 14 / 17 / 9.9 | 2.7, 1.34, 1.37 |
+
+## Choice
+
+Neither the tail nor the cleaning rate fell. Probably the tail of these machines varies so much by itself that its usual deviation hides the pass. Without that tolerance the model loses half of a harmless transfer's rate.
+The change was also the one candidate for a [higher steady tail](tail-under-churn.md#after-the-changes-to-refills-pacing-and-handovers) of the local benchmark. So transfers follow the mean again, and the aim of 1.25 stays missed after
+smaller chunks and this signal. A machine with a steady tail of 3 ms, as in the first measurement, could still show a gain.
 
 ## What this cannot do for rebuilds on one disk
 

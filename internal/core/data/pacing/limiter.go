@@ -13,10 +13,6 @@ const (
 	adjustmentInterval = 200 * time.Millisecond
 	increaseFactor     = 1.4
 	decreaseFactor     = 0.7
-	// For cautionTime after a decrease, a sequential transfer rises by cautiousFactor. At increaseFactor it would
-	// delay appends for half of the time, and its peaks would set their tail. Copies have deadlines, and accept that.
-	cautiousFactor = 1.1
-	cautionTime    = 4 * time.Second
 	// maxBurstTime is how much unused time a busy Limiter saves up. It covers the pauses of a
 	// saturated machine, which would otherwise keep the average below the rate.
 	maxBurstTime = 200 * time.Millisecond
@@ -29,7 +25,6 @@ type Limiter struct {
 	reservedRate   float64
 	achievedRate   float64 // before adjustedAt
 	readyAt        time.Time
-	decreasedAt    time.Time
 
 	// The transfers that finished since adjustedAt.
 	adjustedAt                      time.Time
@@ -71,13 +66,9 @@ func (l *Limiter) IsAdjustmentDue(now time.Time) bool {
 // AdjustRate chooses a rate from reservedRate to maxRate, in bytes per second. A limit that is
 // far above the achieved rate does not grow.
 func (l *Limiter) AdjustRate(reservedRate, maxRate float64, now time.Time) {
-	l.applyFactor(increaseFactor, reservedRate, maxRate, now)
-}
-
-// applyFactor is AdjustRate with the factor of an increase.
-func (l *Limiter) applyFactor(factor, reservedRate, maxRate float64, now time.Time) {
+	factor := increaseFactor
 	if 2*l.delayingBytes > l.transferredBytes {
-		factor, l.decreasedAt = decreaseFactor, now
+		factor = decreaseFactor
 	}
 	if l.transferredBytes == 0 && l.readyAt.Before(now) {
 		l.readyAt = now
@@ -91,11 +82,7 @@ func (l *Limiter) applyFactor(factor, reservedRate, maxRate float64, now time.Ti
 // observe is Meter.ObserveTransfer. The next step must wait for GetPause.
 func (l *Limiter) ChargeStep(sizeBytes int64, reservedRate float64, observe func(exceedsReservation bool) bool, now time.Time) {
 	if l.IsAdjustmentDue(now) {
-		factor := increaseFactor
-		if now.Sub(l.decreasedAt) <= cautionTime {
-			factor = cautiousFactor
-		}
-		l.applyFactor(factor, reservedRate, math.Inf(1), now)
+		l.AdjustRate(reservedRate, math.Inf(1), now)
 	}
 	l.ChargeBytes(sizeBytes, now)
 	l.RecordTransfer(sizeBytes, observe(l.ExceedsReservation()))

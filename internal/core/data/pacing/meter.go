@@ -8,11 +8,6 @@ const (
 	// Less than that is within the noise of a loaded machine.
 	maxSlowdownFraction = 1.0 / 3
 	minSlowdown         = 500 * time.Microsecond
-	// It is also slow if the maxima of the last tailWindowCount windows exceed their baseline on average by maxTailFraction,
-	// by minTailSlowdown and by their usual deviation. A transfer in bursts delays few appends, and hardly changes their mean.
-	tailWindowCount = 4
-	maxTailFraction = 0.2
-	minTailSlowdown = 250 * time.Microsecond
 	// averageWindowCount is the time constant of the moving averages.
 	averageWindowCount = 10
 )
@@ -25,13 +20,11 @@ type Meter struct {
 	hasExcessTransfer bool // in the current window
 	slowUntil         time.Time
 
-	means, maxima statistic
-	recentMaxima  [tailWindowCount]time.Duration // newest first
-	maxDeviation  time.Duration                  // the moving average of a maximum's distance from its baseline
-
-	windowEnd                time.Time
-	totalLatency, maxLatency time.Duration
-	sampleCount              int
+	baseline     time.Duration // zero before the first window
+	average      time.Duration // of all windows
+	windowEnd    time.Time
+	totalLatency time.Duration
+	sampleCount  int
 
 	// byteSeconds sums the size times the service time of the appends in the current window.
 	byteSeconds float64
@@ -43,9 +36,9 @@ func (m *Meter) RecordAppend(sizeBytes int, serviceTime time.Duration, now time.
 	if !now.Before(m.windowEnd) {
 		m.loadBytes, m.byteSeconds = m.computeLoad(now), 0
 		m.finishWindow()
-		m.windowEnd, m.totalLatency, m.maxLatency, m.sampleCount = now.Add(latencyWindow), 0, 0, 0
+		m.windowEnd, m.totalLatency, m.sampleCount = now.Add(latencyWindow), 0, 0
 	}
-	m.totalLatency, m.maxLatency = m.totalLatency+serviceTime, max(m.maxLatency, serviceTime)
+	m.totalLatency += serviceTime
 	m.sampleCount++
 	m.byteSeconds += float64(sizeBytes) * serviceTime.Seconds()
 }
@@ -79,48 +72,24 @@ func (m *Meter) finishWindow() {
 		return
 	}
 	mean := m.totalLatency / time.Duration(m.sampleCount)
-	copy(m.recentMaxima[1:], m.recentMaxima[:])
-	m.recentMaxima[0] = min(m.maxLatency, 2*m.maxima.average) // as in updateAverage
-	var tail time.Duration
-	for _, maximum := range m.recentMaxima {
-		tail += maximum / tailWindowCount
+	if m.baseline == 0 {
+		// A node that starts with a transfer has no other window to compare with.
+		m.baseline, m.average = mean, mean
 	}
-	if m.means.exceedsBaseline(mean, maxSlowdownFraction, minSlowdown) || m.maxima.exceedsBaseline(tail, maxTailFraction, max(minTailSlowdown, m.maxDeviation)) {
+	m.average = updateAverage(m.average, mean)
+	if mean-m.baseline > max(minSlowdown, time.Duration(maxSlowdownFraction*float64(m.baseline))) {
 		// The next append finishes the next window, which may be late.
 		m.slowUntil = m.windowEnd.Add(2 * latencyWindow)
 	}
 	if !hasExcessTransfer {
-		m.maxDeviation += (min((m.maxLatency-m.maxima.baseline).Abs(), m.maxima.baseline) - m.maxDeviation) / averageWindowCount
-	}
-	m.means.addWindow(mean, hasExcessTransfer)
-	m.maxima.addWindow(m.maxLatency, hasExcessTransfer)
-}
-
-// statistic has the moving averages of one value per window. They are zero before the first window.
-type statistic struct {
-	baseline time.Duration // of the windows without a transfer above its reserved rate
-	average  time.Duration // of all windows
-}
-
-func (s *statistic) exceedsBaseline(value time.Duration, maxFraction float64, minExcess time.Duration) bool {
-	return s.baseline > 0 && value-s.baseline > max(minExcess, time.Duration(maxFraction*float64(s.baseline)))
-}
-
-func (s *statistic) addWindow(value time.Duration, hasExcessTransfer bool) {
-	if s.baseline == 0 {
-		// A node that starts with a transfer has no other window to compare with.
-		s.baseline, s.average = value, value
-	}
-	s.average = updateAverage(s.average, value)
-	if !hasExcessTransfer {
-		s.baseline = updateAverage(s.baseline, value)
+		m.baseline = updateAverage(m.baseline, mean)
 	}
 	// Following each fast window instead of the average would make all others look slow.
-	s.baseline = min(s.baseline, s.average)
+	m.baseline = min(m.baseline, m.average)
 }
 
-// updateAverage adds the value of a window to a moving average. It counts as at most twice the
+// updateAverage adds the mean of a window to a moving average. It counts as at most twice the
 // average, so that a single stall, such as an election, does not hide later slowdowns.
-func updateAverage(average, value time.Duration) time.Duration {
-	return average + min(value-average, average)/averageWindowCount
+func updateAverage(average, mean time.Duration) time.Duration {
+	return average + min(mean-average, average)/averageWindowCount
 }
