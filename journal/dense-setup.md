@@ -59,3 +59,8 @@ e64a86b, on machines of which three had 30 to 46% steal, and one client 53%. All
 
 Yes: no node made more than 3,500 transfers, and half of the full load was carried. A drain of 5.6 GB took 29 s, but the cluster was not balanced before the run ended.
 **The machines' limit is packets.** Their network passes through one thread, which was 89 to 95% busy at 200,000/s, and round trips then exceeded a second.
+
+## Thirty machines
+
+1. Which rate do thirty machines carry under a rebuild, and which does the floor carry on them with one request per record?
+2. Beside them, on twelve more servers with an S3 store: do a drain and a refill take 60 s each when the history is remote?
