@@ -46,10 +46,12 @@ func (s *Service) ApplyDisaster(acceptedNodeIDs []identity.NodeID, done func(err
 // Unless areLostNodesOff, it fails with ErrNodesMayRun for a plan that has SilentNodeIDs.
 func (s *Service) ApplyDisasterForClient(acceptedNodeIDs []identity.NodeID, areLostNodesOff bool, isAbandoned func() bool, done func(error)) {
 	run := &disasterRun{
-		Service: s, acceptedNodeIDs: acceptedNodeIDs, deadline: s.config.Loop.Now().Add(applyTimeout),
-		areLostNodesOff: areLostNodesOff, isAbandoned: isAbandoned, done: done,
+		Service: s, acceptedNodeIDs: acceptedNodeIDs, areLostNodesOff: areLostNodesOff, isAbandoned: isAbandoned, done: done,
 	}
-	s.planDisaster(run.runStep)
+	s.planDisasterAfterLinks(func(result *survey, plan DisasterPlan, err error) {
+		run.deadline = s.config.Loop.Now().Add(applyTimeout)
+		run.runStep(result, plan, err)
+	})
 }
 
 func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {

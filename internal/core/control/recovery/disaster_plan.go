@@ -58,7 +58,20 @@ type GroupRecovery struct {
 
 // PlanDisaster surveys all nodes and changes nothing.
 func (s *Service) PlanDisaster(done func(DisasterPlan, error)) {
-	s.planDisaster(func(_ *survey, plan DisasterPlan, err error) { done(plan, err) })
+	s.planDisasterAfterLinks(func(_ *survey, plan DisasterPlan, err error) { done(plan, err) })
+}
+
+// planDisasterAfterLinks calls no node lost until it has had linkTimeout to find this one. A call to a running node
+// fails at once if its address is unknown, as after a fork, or has changed.
+func (s *Service) planDisasterAfterLinks(done func(*survey, DisasterPlan, error)) {
+	deadline := s.config.Loop.Now().Add(linkTimeout)
+	s.planDisaster(func(result *survey, plan DisasterPlan, err error) {
+		if err != nil || len(plan.LostNodeIDs) == 0 {
+			done(result, plan, err)
+			return
+		}
+		s.config.Loop.PostAfter(max(0, deadline.Sub(s.config.Loop.Now())), func() { s.planDisaster(done) })
+	})
 }
 
 func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {

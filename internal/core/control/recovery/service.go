@@ -31,6 +31,8 @@ const (
 	liveNodeTimeout = 8 * time.Second
 	// deadNodeTimeout applies to a node that is not believed to run.
 	deadNodeTimeout = time.Second
+	// linkTimeout is how long a node that has just started may need to reach its peers through its join addresses.
+	linkTimeout = 3 * time.Second
 )
 
 var errNotMember = fmt.Errorf("the caller is not a member: %w", errcode.ErrInvalidArgument)
