@@ -103,6 +103,8 @@ type Request struct {
 
 	// firstViewVersion is set by newReversibleRequest. Its value is 0 until an outcome is unknown.
 	firstViewVersion *uint64
+	// minTimeout replaces a shorter response timeout, for a route that waits by design.
+	minTimeout time.Duration
 }
 
 // Call sends an idempotent request and decodes its result into response.
@@ -112,19 +114,19 @@ func (c *Client) Call(ctx context.Context, request Request, response any) error 
 
 // callOnce makes one attempt, through the node at the head of the queue.
 func (c *Client) callOnce(ctx context.Context, request Request, response any) error {
-	return c.useNode(ctx, func(ctx context.Context, address string) error {
+	return c.useNode(ctx, request.minTimeout, func(ctx context.Context, address string) error {
 		return c.attemptRequest(ctx, address, request, response)
 	})
 }
 
 // useNode runs attempt under the response timeout, and changes the node if it fails
 // with a retryable error.
-func (c *Client) useNode(ctx context.Context, attempt func(ctx context.Context, address string) error) error {
+func (c *Client) useNode(ctx context.Context, minTimeout time.Duration, attempt func(ctx context.Context, address string) error) error {
 	c.mutex.Lock()
 	if len(c.addresses) > 0 && slices.Contains(c.silentAddresses, c.addresses[0]) {
 		c.responseTimeout, c.silentAddresses = min(2*c.responseTimeout, maxResponseTimeout), nil
 	}
-	addresses, timeout := c.addresses, c.responseTimeout
+	addresses, timeout := c.addresses, max(c.responseTimeout, minTimeout)
 	c.mutex.Unlock()
 	if len(addresses) == 0 {
 		return errNoAddress

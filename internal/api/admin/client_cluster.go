@@ -34,7 +34,7 @@ func (c Cluster) Satisfies(condition Condition) bool {
 func (c *Client) Init(ctx context.Context) (InitResult, error) {
 	var founderAddress string
 	err := c.retry(ctx, func() error {
-		return c.useNode(ctx, func(ctx context.Context, address string) error {
+		return c.useNode(ctx, 0, func(ctx context.Context, address string) error {
 			founderAddress = address
 			return c.CallNode(ctx, address, Request{Method: http.MethodGet, Path: "/healthz"}, &probeResult{})
 		})
@@ -128,7 +128,7 @@ func formatMembershipQuery(selector NodeSelector) string {
 
 func (c *Client) pollQueriedCluster(ctx context.Context, query string) (Cluster, error) {
 	var cluster Cluster
-	err := c.useNode(ctx, func(ctx context.Context, address string) error {
+	err := c.useNode(ctx, 0, func(ctx context.Context, address string) error {
 		if err := c.CallNode(ctx, address, Request{Method: http.MethodGet, Path: "/v1/cluster" + query}, &cluster); err != nil {
 			return err
 		}

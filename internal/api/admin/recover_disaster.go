@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
@@ -13,6 +14,9 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 	"github.com/churnlog/churnlog/internal/core/statemachine"
 )
+
+// minRecoveryTimeout covers the wait for nodes that have just started, the surveys and the steps of one request.
+const minRecoveryTimeout = 15 * time.Second
 
 // RecoveryPlan is the response to GET /v1/recover/plan.
 type RecoveryPlan struct {
@@ -149,7 +153,7 @@ func describePossibleLoss(view *metadata.View, kind statemachine.Kind, planned r
 // PlanRecovery returns what ApplyRecovery would do, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (RecoveryPlan, error) {
 	var plan RecoveryPlan
-	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "/v1/recover/plan"}, &plan)
+	err := c.Call(ctx, Request{Method: http.MethodGet, Path: "/v1/recover/plan", minTimeout: minRecoveryTimeout}, &plan)
 	return plan, err
 }
 
@@ -165,5 +169,5 @@ func (c *Client) ApplyConfirmedRecovery(ctx context.Context, plan RecoveryPlan, 
 	for _, node := range plan.LostNodes {
 		body.LostNodeIDs = append(body.LostNodeIDs, node.NodeID)
 	}
-	return c.Call(ctx, Request{Method: http.MethodPost, Path: "/v1/recover/apply", Body: body}, &struct{}{})
+	return c.Call(ctx, Request{Method: http.MethodPost, Path: "/v1/recover/apply", Body: body, minTimeout: minRecoveryTimeout}, &struct{}{})
 }

@@ -69,7 +69,7 @@ func (s *topicService) verifyDigests(request *http.Request) (DigestVerification,
 // callSlowly is Call for a request that may take as long as the server allows.
 func (c *Client) callSlowly(ctx context.Context, request Request, response any) error {
 	return c.retry(ctx, func() error {
-		return c.useNode(ctx, func(_ context.Context, address string) error {
+		return c.useNode(ctx, 0, func(_ context.Context, address string) error {
 			attemptCtx, cancel := context.WithTimeout(ctx, maxResponseTimeout)
 			defer cancel()
 			return c.CallNode(attemptCtx, address, request, response)

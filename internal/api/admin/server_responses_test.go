@@ -88,7 +88,7 @@ func TestResponseTimeoutDoublesOnlyAfterEveryAddressWasSilent(t *testing.T) {
 		var timeouts []time.Duration
 		for range 7 {
 			startTime := time.Now()
-			require.Error(t, client.useNode(t.Context(), func(ctx context.Context, _ string) error {
+			require.Error(t, client.useNode(t.Context(), 0, func(ctx context.Context, _ string) error {
 				<-ctx.Done()
 				return ErrUnreachable
 			}))

@@ -118,7 +118,7 @@ func (c *Client) Verify(ctx context.Context, request VerifyRequest) (verify.Repo
 	var report verify.Report
 	err := c.retry(ctx, func() error {
 		// verifySilenceTimeout takes the place of the attempt's response timeout.
-		return c.useNode(ctx, func(_ context.Context, address string) (err error) {
+		return c.useNode(ctx, 0, func(_ context.Context, address string) (err error) {
 			report, err = c.verifyThroughNode(ctx, address, request)
 			return err
 		})

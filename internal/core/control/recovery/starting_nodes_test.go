@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/core/coretest"
 )
 
 // A forked node knows no address, so only time tells a peer that has just started from a lost one.
@@ -46,4 +47,18 @@ func TestRecoveryKeepsSurvivorsThatHaveJustStarted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestForkedNodeThatHasJustStartedDeclaresNoRunningCopyLost(t *testing.T) {
+	runDisaster(t, shape{nodeCount: 4, partitionCount: 1, replicaCount: 3}, func(t *testing.T, f *fixture) {
+		fork := f.newFork()
+		fork.addForkedCopies("drill", f.Nodes[1:]...)
+		runOnEach(fork.Nodes[1:], (*coretest.Node).Start)
+		fork.Simulator.RunFor(10 * time.Second)
+		fork.Nodes[0].Start()
+
+		plan := fork.planDisaster(fork.Nodes[0])
+
+		require.Equal(t, listNodeIDs(f.Nodes[:1]), plan.LostNodeIDs, "a running node is declared lost")
+	})
 }
