@@ -64,3 +64,43 @@ Yes: no node made more than 3,500 transfers, and half of the full load was carri
 
 1. Which rate do thirty machines carry under a rebuild, and which does the floor carry on them with one request per record?
 2. Beside them, on twelve more servers with an S3 store: do a drain and a refill take 60 s each when the history is remote?
+
+dbe6369 ran once on 30 servers and 24 clients of eight cores, with 2,000 topics, 50,000 partitions x 3, 9,000 producers, 1,000 groups and two minutes of retention.
+The servers held 283,000 sockets and 2.0 GB of memory each. Creating the topics took 10 s. A round trip took at least 2 ms, the median WAL sync 0.5 ms, and the hosts withheld 4 to 5% of the CPU time.
+**All 155 million records were checked, and no send failed.** Kafka and 00061e2 did not run.
+
+| Offered appends/s | Phase | s | Acknowledged/s | p50 / p99 / p99.9 / worst, ms | Readers' p99.9 | Cores of the node; of its machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 | The clients connect | 30 | 397,700 | 122 / 7,373 / 12,845 / 24,198 | 13,632 | 3.8; 5.6 |
+| 400,000 | Steady | 60 | 400,400 | 82 / 811 / 1,991 / 9,339 | 2,343 | 3.6; 5.5 |
+| 400,000 | One rebuild | 49 | | 107 / 959 / 2,621 / 8,957 | | |
+| 400,000 | Its last 40 s and the minute after | 100 | 399,600 | 100 / 1,049 / 5,014 / 13,745 | 5,669 | 3.7; 5.6 |
+| 700,000 | Steady | 30 | 633,200 | 1,712 / 18,743 / 35,127 / 60,323 | 41,943 | 3.9; 6.0 |
+| 1,000,000 | Steady | 25 | 777,500 | 5,997 / 34,341 / 44,040 / 60,848 | 53,740 | 4.0; 6.0 |
+
+The drain of 5.3 GB took 17 s. The successor received 5.4 GB in 22 s, and the cluster was balanced 30 s after its join. At 250 MB/s each step would take 21 s.
+
+| At 400,000/s | Median server | Highest |
+| --- | --- | --- |
+| Computing: user time, % of a core | 270 | 289 |
+| Sending and writing: system time, % of a core | 96 | 104 |
+| In a WAL sync, % of the time | 25 | 39 |
+| Waiting for a core, % of one, on a machine that is 27% idle | 251 | 292 |
+| Consensus loop busy, % | 77 | 90 |
+
+A typical append spent 35 ms in its leader, 24 of them waiting for a follower. The node with 28% steal had two thirds of the slowest appends.
+
+**1. The target of 1 GB/s is missed: 400 MB/s are carried, with a tail of seconds.** The network's one thread was 82 to 97% busy at that rate on the three servers that we sampled.
+The floor ran first on 24 of the servers, with `-replicas 3 -connections 3000`. It sends one request and one response per record, and has no Fetch requests, no TLS and no wait between a client's records.
+
+| The floor's rate, scaled to 30 servers | Result in 15 s | The network's thread, % busy |
+| --- | --- | --- |
+| 500,000/s | The median client had a p50 of 8.5 ms and a p99.9 of 20; the worst had 21 and 2,034 | 54-69 |
+| 1,000,000/s | 9 of 24 clients ended over 4 s behind, and 6 more had a p50 of 0.9 to 3.4 s | 77-98 |
+
+So the machines' limit for this shape is between 500 and 1,000 MB/s, and churnlog is within 1.25 to 2.5 times of it. That does not show twice the limit. Its latency is ten times the floor's or more, because it also
+answers a Fetch for nearly every record and sends frames to 15 followers. What stands in the way is packets per record, and then 270 µs of CPU time per append and its three reads and copies.
+
+**2. Yes, at 35% of the load.** With 140,000 appends/s, SeaweedFS on four more machines, and a gateway beside each node, all 47.6 million records were checked and no send failed. Nothing was read from the store by a client.
+A node's data stayed at 6.6 to 6.9 GB once the uploads had begun. The drain took 20 s, the refill 25 s for 5.0 GB, and the cluster was balanced 39 s after the join. One node made 910 uploads per GB.
+The p99.9 was 655 ms before the rebuild and 791 during it. The last 40 s had 12,845 pooled, but 255 for the median client; we did not trace that.
