@@ -59,7 +59,7 @@ type Read struct {
 
 	FoundOffset, FoundMillis int64
 
-	// AppliedIndex and CleanedOffset are the leader's at Offsets.
+	// AppliedIndex is the leader's at the confirmation. Offsets and CleanedOffset can include later entries.
 	AppliedIndex  raft.Index
 	CleanedOffset int64
 

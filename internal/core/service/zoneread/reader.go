@@ -185,7 +185,8 @@ func (r *Reader) attachReplica(read *Read) (isBehind bool) {
 		return false
 	}
 	hasRecord := read.Offset < offsets.GetLimit(read.IsCommittedOnly) && !read.LacksCompaction(local)
-	if !hasRecord && status.AppliedIndex < read.AppliedIndex {
+	// The leader's offsets can include entries that it has applied after read.AppliedIndex.
+	if !hasRecord && (status.AppliedIndex < read.AppliedIndex || read.Offset < read.Offsets.GetLimit(read.IsCommittedOnly)) {
 		return true
 	}
 	read.Reader, r.attachments[read.GroupID] = local, attachment{local, status.Leader, status.AppliedIndex}

@@ -174,3 +174,15 @@ func TestLeaderRenewsItsTermWhenTheFollowerOfItsReadersFailsOrLeaves(t *testing.
 		}
 	}
 }
+
+func TestFollowerIsBehindIfTheLeaderAppliesItsRecordAfterTheConfirmation(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.leader.Append(f.groupID, "first").Err)
+	read := f.readAtFollower(1)
+	require.NotNil(t, read.Reader)
+	read.Reader = nil
+	read.Offsets.End++ // with the same AppliedIndex
+	isBehind, _ := coretest.Await(f.follower, func(done func(bool, error)) { done(f.follower.ZoneReads.AttachReplica(read), nil) })
+	require.True(t, isBehind)
+	require.Nil(t, read.Reader)
+}
