@@ -69,6 +69,35 @@ The fault harness passed three runs of 100 s with `--remote-storage`, on five no
 Two runs with store faults passed, on five and seven nodes (seeds 31 and 32). They had 128 faults, 27 of them in the store, and 13,055 uploads. The end-to-end test of `make test-s3` also passed on MinIO.
 In `make test-volumes`, a partition grew to 1.3 GB on disks of 400 MiB while each was rebuilt. Its unthrottled producer ran beside another topic, whose appends waited up to 6.4 s on that overloaded machine.
 
+### Repeated at 1770b2ab
+
+Each mutation was written again, and ran seeds 1 to 20, all with remote storage, until the first failure. Those seeds pass without a mutation. Deterministic tests ran for the mutations
+that these seeds missed, and for the move. **The simulator catches 8 of the 21, and only deterministic tests catch the other 13.** So it misses the aim of catching all.
+
+| Mutation | First failing seed | A deterministic test that fails |
+| --- | --- | --- |
+| No read-back; no check of `store-id` | 1; 7 | Not run |
+| Delete the object after a failed proposal | 13 | Not run |
+| Accept a command for another segment | 9 | Not run |
+| Unlink before the checkpoint is durable | 66, in an extended run | `TestObsoleteFileIsUnlinkedOnlyAfterDurableCheckpoint` |
+| Tombstone at the local start offset, after a failed sync | 4 | Not run |
+| Out of range after a 404 | 7 | Not run |
+| A copy waits for the upload of all rolled segments | 2, which does not converge | `TestOutageDelaysNoAppendOrMoveAndIsReported` |
+| No digest in the key | None | `TestLocationChangesOnlyToACompleteCopy` |
+| Tombstone at the local start offset, for a catch-up | None of 80 | `TestDiscardForALaterStateKeepsItsRemoteRecords` |
+| Out of range after an unlink | None: not reached | `TestReadThatRacesAnUploadSkipsNoRecord` |
+| Count uploaded bytes twice in retention | None | `TestRemoteSegmentsCountAsRetainedButNotAsLocal` |
+| Delete by the mark alone; by a mark of another generation | None; not reached | `TestDeletionNeedsBothMarksInOneGeneration` |
+| Use the view from before the listing | None | `TestTopicThatIsCreatedDuringARunIsNotMarkedAsDeleted` |
+| Delete before the deadline | None | `TestObjectsAreDeletedOnlyByOffsetOrTopicAndAfterTheDelay` |
+| Ignore a foreign token | None | `TestCopyWithoutForkStopsBothHistoriesFromDeleting` |
+| Delete an inherited object; read it under the fork's ID | None: no forks | `TestForkReadsInheritedObjectsAndDeletesOnlyItsOwn` |
+| No pinning | None | `TestReadersWhoseRangesExceedTheCacheFinish` |
+| Set a store and upload before cluster version 4 | None: not reached | `TestRemoteStorageIsRefusedBeforeClusterVersion4` |
+
+The early unlink, the tombstone of a catch-up and the missing pin failed 4, 2 and 1 of 30 seeds before, so the simulator finds at least the first two less often now. The cause is not measured.
+With the early deletion, seed 16 failed for an unrelated [defect of zone reads](same-zone-reads.md), and passes since its fix.
+
 ## Drains
 
 Four idle nodes shared two cores, with all files in memory and a directory as the store. Eight partitions had three replicas. The last 16 MB were in active segments.
@@ -96,6 +125,24 @@ Uploads raised the steady p99.9 to 1.3 times that of the two undisturbed local r
 sync and unlink a file on the shared disk, while the short local run may defer its checkpoints. The local runs with 1,500 MB are slower than either.
 
 Twelve nodes with 17 replicas each, 6,000 appends/s and the default local retention, in memory on a busy machine, drained in 0.7 to 2.1 s. They were balanced 1.7 to 5.3 s after the join, and once 8.2 s.
+
+### Repeated at 1770b2ab
+
+`bench/remote/run.sh MODE:100MB MODE:1000MB -- --nodes 5 --partitions 12 --replicas 3 --rate 4000 --producers 4 --readers 1 --duration 6s --rebuilds 3` ran with `GOMAXPROCS=2` and all files in memory,
+at a load of 55 to 147 on 32 cores. Each value is the median of one run's three or four drains. The copied bytes are those that the node held before its drain. All runs passed their checks.
+
+| Mode, preload per node | Copied, MB | Drain, s | Steady p99.9, ms | p99.9 with rebuilds, ms |
+| --- | --- | --- | --- | --- |
+| Remote, 100 MB | 48.5, 48.1, 49.3 | 0.36, 0.66, 0.37 | 9, 32, 24 | 20, 73, 13 |
+| Remote, 1,000 MB | 48.7, 49.5, 47.2 | 0.35, 0.76, 0.53 | 33, 84, 24 | 199, 161, 79 |
+| Local, 100 MB | 164 | 1.10 | 47 | 86 |
+| Local, 1,000 MB | 1,248 | 2.81 | 27 | 26 |
+
+Ten times the bytes changed the copied bytes by -4 to 3%. They changed the drain by -3, 16 and 43%, so one pair and the ratio of the medians miss the aim of 20%. Runs of one size differ by more than that,
+so these times neither confirm nor refute it. The p99.9 with rebuilds was higher with the larger preload in all three pairs; the cause is not measured.
+
+With a steady phase of 54 s, a GB of uploaded segments took 115 writes and 278 reads, and 1.00 GB each way. That run, with 100 MB, drained 53 MB in 0.62 s. The phases of 6 s were too short for these figures:
+three finished no upload, and the others gave 113 to 234 writes, 234 to 797 reads and up to 2.0 GB, probably from periodic checks and unfinished uploads.
 
 ## Uploads that keep up
 
@@ -185,3 +232,16 @@ On a busy machine, that ratio mostly compares CPU times. With 200 ms per request
 | 400 | 69% | 1.48 | 97%, 1.00 |
 
 Misses had reserved the whole cache while only 32 MiB could load, and so evicted the partly read chunks of the other readers.
+
+### At 30 ms again, at 1770b2ab
+
+`BenchmarkReplay` read 1 GB in segments of 8 MiB three times per row, each time followed by the store alone. The node, the consumers and SeaweedFS had `GOMAXPROCS=3` and files in memory, at a load of 60 to 148 on 32 cores.
+
+| Partitions, batch | MB/s | Store alone, MB/s | Ratio | Loaded per byte read | Node's CPU, s per GB |
+| --- | --- | --- | --- | --- | --- |
+| 1, 1 MB | 215 | 627 | | 1.00 | 3.6 |
+| 16, 600 kB | 454 | 696 | 65% | 1.00 | 2.5 |
+| 100, 600 kB | 264 | 421 | 63% | 1.00 | 3.0 |
+| 400, 100 kB | 243 | 455 | 53% | 1.18 | 3.6 |
+
+One partition meets the aim of 100 MB/s. **Many partitions miss that of 80%.** With 400, some bytes are still loaded twice at this delay. A quiet machine is not measured.

@@ -15,6 +15,9 @@ Here the leader still confirms each request, and only the records come from the 
 | The poll in progress at the follower | The leader announces the client, and the follower shortens its polls as after an election | Nothing: a redirected partition waited up to 0.9 s, and could wait for franz-go's whole 5 s. |
 | Sessions of 128 partitions or more | A partition moves after its first record | At once: a follower visits each partition in each request, and a leader skips idle ones. |
 
+The simulator found that a follower could report an end offset and omit the record below it. A forwarded read pairs the applied index at its confirmation with later offsets, and the follower
+compared only that index. It now compares the offsets too. The record was committed during the request, so no acknowledged one was missed.
+
 ## What the clients do after a follower fails
 
 | Client | Behavior | Consequence |
