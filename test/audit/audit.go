@@ -53,7 +53,7 @@ type Config struct {
 	HasOnlyPlannedChanges bool
 	// HasZones spreads the nodes over three zones, and makes most readers name one.
 	HasZones bool
-	// HasConsumerProtocol makes groups use KIP-848. HasQuotas and HasPasswordChanges need HasACLs.
+	// HasConsumerProtocol makes two thirds of the members use KIP-848. HasQuotas and HasPasswordChanges need HasACLs.
 	HasConsumerProtocol, HasQuotas, HasPasswordChanges bool
 	Log                                                io.Writer
 }

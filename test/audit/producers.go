@@ -38,7 +38,7 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 	}
 	options.Compression, options.PartitionCount = chooseOne(compressions), int(getPartitionCount(options.Topic))
 	options.Zone = r.chooseZone()
-	options.UsesConsumerProtocol = r.HasConsumerProtocol && options.Group != "" && library != client.Library(client.Franz{IsOld: true})
+	options.UsesConsumerProtocol = r.HasConsumerProtocol && options.Group != "" && library != client.Library(client.Franz{IsOld: true}) && rand.IntN(3) != 0
 	ctx, cancel := newTimeoutContext()
 	defer cancel()
 	opened, err := library.Open(ctx, options)
