@@ -57,9 +57,28 @@ appends, 85,000 commits and 36 forks. **None found a lost, duplicated or altered
 
 The first version rarely caused a checkpoint, a copy of files or a Fetch of many partitions, because its load was light and steady. Idle periods, bursts and the wide topic were added for those.
 
+## Runs from 22a7d888 to 9650eee0
+
+Of 29 runs on the same machine, 18 passed. They recorded about 11 million acknowledged appends, with each new feature once it existed. Three passing runs upgraded
+from 00061e2, and one used the race detector. Four more are not counted: three lacked Java's codecs, and one had its directory deleted.
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| Seed 2014: `recover apply` on a fork declared two running nodes lost, and partitions restarted empty. | The asked node had run for 65 ms, and knew no address yet. | Fixed in 811931ae. |
+| Seed 1006: a node with a wrong clock refused valid tokens and certificates. | Their dates used the local clock. | Fixed in d5dad29f. |
+| Seed 3005: a node whose clock was 1 minute behind accepted one expired certificate, right after its start. | It did not know the cluster time yet. | The manual says so. The audit is stricter, and can report it again. |
+| Seeds 1007 and 1008: a librdkafka 2.14 consumer stopped for good. | A separate reproduction showed a deadlock in the client, between a failed OffsetForLeaderEpoch and the removal of a broker that Metadata omits. | Avoided since afdf20fd. No later run stalled. |
+| Seeds 1011, 1013, 1015, 2010 and 2011: librdkafka without idempotence reordered 1 or 2 records at an exit. | [Known issue](bugs/planned-exit-harms-default-clients.md), which now includes 2.14. | Counted, but only in rounds with an exit. |
+| Seed 1013: that producer also stored 93 records twice, 0.5 s into a removal. | Unknown. No node stalled and the client logged no disconnect, so probably a forwarding connection closed. | Not repeated. A node now logs that. |
+| Seed 1009 reported stale offsets. | A redirection to a follower has none. | The audit is corrected. |
+
+Of 4,050 new simulator seeds, [one failed](bugs/copy-and-original-split-their-peers.md).
+
 ## Reproductions of earlier bugs
 
-Of 136 reproductions, 123 held at 5dbfe08e. Six more held once they used 00061e2 as the previous release, or `recover trust-disk --yes`. Two cannot set up their
+At 2fe0ec18, 131 of 136 held, with the adaptations below. Three show known issues, and two cannot set up their bug.
+
+Earlier, 123 held at 5dbfe08e. Six more held once they used 00061e2 as the previous release, or `recover trust-disk --yes`. Two cannot set up their
 bug any more, as on 00061e2, and four show known issues. One is a regression:
 
 | A drain reorders the records of a default librdkafka 2.14 producer | Runs with an inversion |
@@ -69,4 +88,4 @@ bug any more, as on 00061e2, and four show known issues. One is a regression:
 | 5dbfe08e to 8b02e9ad | 4 of 6 |
 | 8b02e9ad without a leader hint in the success of a forwarded batch that is not idempotent | 0 of 3 |
 
-A batch that is still in transit when the hint arrives is forwarded, and the next one overtakes it. d05d23ea omits that hint. The audit missed it, because all its libraries are idempotent.
+A batch that is still in transit when the hint arrives is forwarded, and the next one overtakes it. d05d23ea omits that hint. The audit missed it, because all its libraries were idempotent.
