@@ -57,9 +57,9 @@ appends, 85,000 commits and 36 forks. **None found a lost, duplicated or altered
 
 The first version rarely caused a checkpoint, a copy of files or a Fetch of many partitions, because its load was light and steady. Idle periods, bursts and the wide topic were added for those.
 
-## Runs from 22a7d888 to 9650eee0
+## Runs from 22a7d888 to 1e0d5e1b
 
-Of 29 runs on the same machine, 18 passed. They recorded about 11 million acknowledged appends, with each new feature once it existed. Three passing runs upgraded
+Of 30 runs on the same machine, 19 passed. They recorded about 12 million acknowledged appends, with each new feature once it existed. Three passing runs upgraded
 from 00061e2, and one used the race detector. Four more are not counted: three lacked Java's codecs, and one had its directory deleted.
 
 | Finding | Cause | State |
