@@ -22,4 +22,5 @@ until "$repository/bin/churnlog" topic describe events >/dev/null 2>&1; do
 	sleep 0.2
 done
 "$repository/bin/churnlog" status --wait-for balanced >/dev/null
-"$repository/bin/churnlog-compaction" --brokers "127.0.0.1:$base_port" "$@"
+"$repository/bin/churnlog-compaction" --brokers "127.0.0.1:$base_port" \
+	--admin "$CHURNLOG_ADMIN,127.0.0.1:$((base_port + 12)),127.0.0.1:$((base_port + 22))" "$@"
