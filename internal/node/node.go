@@ -55,6 +55,8 @@ type node struct {
 	watchdog   exitWatchdog
 	// authenticator is nil without a secret file.
 	authenticator *auth.Authenticator
+	// isRestart is true if the data directory had a node ID before the core started.
+	isRestart bool
 
 	retired  chan struct{} // closed on retirement
 	failures chan error    // holds the first fatal error
@@ -151,6 +153,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 		}
 		err = errors.Join(err, n.core.Close())
 	}()
+	n.isRestart = n.core.Store.GetIdentity().NodeID != 0
 	started := make(chan error)
 	n.loop.Post(func() { started <- n.core.Start() })
 	if err := <-started; err != nil {
@@ -247,6 +250,7 @@ func (n *node) newKafkaServer() *kafka.Server {
 
 		DataDirectory:      n.config.DataDirectory,
 		GetDiskUsage:       n.core.Store.GetUsage,
+		IsRestart:          n.isRestart,
 		BufferScale:        n.config.BufferScale,
 		MaxConnectionCount: n.descriptors.kafkaConnectionCount,
 	})

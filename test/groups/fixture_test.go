@@ -3,6 +3,7 @@ package groups
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 const topicName = "events"
@@ -48,9 +50,15 @@ func (f *fixture) newClient(options ...kgo.Opt) *kgo.Client {
 	return client
 }
 
+// waitUntil calls condition on the test's goroutine, so condition may fail the test.
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	require.Eventually(f.t, condition, nodetest.Timeout, 10*time.Millisecond, description)
+	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
+		if !condition() {
+			return fmt.Errorf("expected that %s", description)
+		}
+		return nil
+	}))
 }
 
 func (f *fixture) requireCode(expected error, actualCode int16) {

@@ -133,8 +133,10 @@ func TestEachGroupIsListedByOneBroker(t *testing.T) {
 	}
 	client := f.newClient()
 	f.waitUntil("the nodes agree on the coordinators", func() bool {
+		previousCount := len(actual)
 		actual = nil
 		for _, shard := range client.RequestSharded(f.ctx, &kmsg.ListGroupsRequest{StatesFilter: []string{"empty"}}) {
+			require.NoError(t, shard.Err, "the previous list had %d of %d groups", previousCount, len(expected))
 			for _, group := range shard.Resp.(*kmsg.ListGroupsResponse).Groups {
 				actual = append(actual, group.Group)
 			}

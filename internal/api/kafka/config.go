@@ -101,6 +101,8 @@ type Config struct {
 	// DataDirectory and GetDiskUsage, which is called on any goroutine, are only reported to clients.
 	DataDirectory string
 	GetDiskUsage  func() vfs.Usage
+	// IsRestart is true if an earlier process had this node's ID. Cluster cannot tell, because a join may precede NewServer.
+	IsRestart bool
 
 	// MaxConnectionCount is the limit of each connlimit.Listener.
 	MaxConnectionCount int

@@ -72,7 +72,7 @@ func (s *Server) mayHaveMissedOmission(view *metadata.View) bool {
 			removedCount--
 		}
 	}
-	return (s.isRestart || removedCount > 0) && time.Since(s.startTime) < maxClientMetadataAge
+	return (s.config.IsRestart || removedCount > 0) && time.Since(s.startTime) < maxClientMetadataAge
 }
 
 // recordOmissions also runs without a request, because a client can have its Metadata from any node.

@@ -35,12 +35,21 @@ func TestNodeListsGroupsWhileItsClientsMayNotKnowTheLister(t *testing.T) {
 func TestRestartedNodeListsGroups(t *testing.T) {
 	h := newHarness(t, Config{})
 	config := h.server.config
-	config.Cluster = clusterOfNode{h.cluster, 2}
+	config.Cluster, config.IsRestart = clusterOfNode{h.cluster, 2}, true
 	restarted := NewServer(config)
 	defer func() { require.NoError(t, restarted.Shutdown(t.Context())) }()
 	require.False(t, restarted.isListGroupsDelegated(h.cluster.GetView()))
 	restarted.startTime = restarted.startTime.Add(-maxClientMetadataAge)
 	require.True(t, restarted.isListGroupsDelegated(h.cluster.GetView()))
+}
+
+func TestNodeThatJoinsBeforeItServesListsNoGroups(t *testing.T) {
+	h := newHarness(t, Config{})
+	config := h.server.config
+	config.Cluster = clusterOfNode{h.cluster, 2}
+	joined := NewServer(config)
+	defer func() { require.NoError(t, joined.Shutdown(t.Context())) }()
+	require.True(t, joined.isListGroupsDelegated(h.cluster.GetView()))
 }
 
 func TestNewNodeListsGroupsOnlyIfAnOlderNodeHasLeft(t *testing.T) {

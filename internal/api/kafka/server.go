@@ -73,8 +73,6 @@ type Server struct {
 	shares          *fairshare.Scheduler
 
 	startTime time.Time
-	// isRestart is true if the node was already a member at startTime.
-	isRestart bool
 	// joinDeadline is when requests stop waiting for this node to become a member.
 	joinDeadline time.Time
 
@@ -136,7 +134,6 @@ func NewServer(config Config) *Server {
 
 		startTime:    time.Now(),
 		joinDeadline: time.Now().Add(maxJoinWait),
-		isRestart:    config.Cluster.GetNodeID() != 0,
 	}
 	s.acceptQueueEmptyAt.Store(&s.startTime)
 	s.closeContext, s.closeConnections = context.WithCancel(context.Background())
