@@ -35,13 +35,14 @@ type options struct {
 	usesTLS               bool
 	roundTripTime         time.Duration
 
-	workloadNames   []string
-	connectionCount int
-	partitionCount  int
-	readerCount     int
-	duration        time.Duration
-	warmUpTime      time.Duration
-	maxGigabytes    float64
+	workloadNames       []string
+	connectionCount     int
+	partitionCount      int
+	readerCount         int
+	partitionFetchBytes int32
+	duration            time.Duration
+	warmUpTime          time.Duration
+	maxGigabytes        float64
 
 	countsSystemCalls bool
 	profileDirectory  string
@@ -64,6 +65,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&o.connectionCount, "connections", 0, "producer connections in total; 0 selects the workload's number")
 	flags.IntVar(&o.partitionCount, "partitions", 0, "partitions in total; 0 selects the workload's number")
 	flags.IntVar(&o.readerCount, "readers", 0, "tailing readers of every partition")
+	flags.Int32Var(&o.partitionFetchBytes, "partition-fetch-bytes", defaultPartitionFetchBytes, "limit of a Fetch for each partition, which so bounds its bytes per --round-trip")
 	flags.DurationVar(&o.duration, "duration", 5*time.Second, "measured time of each workload")
 	flags.DurationVar(&o.warmUpTime, "warm-up", time.Second, "unmeasured load before each workload; a JVM needs 20s")
 	flags.Float64Var(&o.maxGigabytes, "max-gb", 16, "stored gigabytes, over all replicas, at which a run ends early")

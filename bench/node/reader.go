@@ -14,23 +14,24 @@ import (
 
 // These are the defaults of Kafka's consumer.
 const (
-	fetchVersion           = 12
-	fetchWaitMillis        = 500
-	maxFetchBytes          = 50 << 20
-	maxPartitionFetchBytes = 1 << 20
+	fetchVersion               = 12
+	fetchWaitMillis            = 500
+	maxFetchBytes              = 50 << 20
+	defaultPartitionFetchBytes = 1 << 20
 )
 
 // reader reads and checks some partitions of one leader from offset 0, in a fetch session.
 type reader struct {
-	connection *brokerConnection
-	progress   *progress
+	connection          *brokerConnection
+	progress            *progress
+	partitionFetchBytes int32
 	// request lists the partitions whose offsets the server does not know.
 	request  kmsg.FetchRequest
 	checkers map[int32]*partitionChecker
 }
 
-func newReader(ctx context.Context, t *topic, address string, partitions []int32, progress *progress) (r *reader, err error) {
-	r = &reader{progress: progress, request: kmsg.NewFetchRequest(), checkers: map[int32]*partitionChecker{}}
+func newReader(ctx context.Context, t *topic, address string, partitions []int32, partitionFetchBytes int32, progress *progress) (r *reader, err error) {
+	r = &reader{progress: progress, partitionFetchBytes: partitionFetchBytes, request: kmsg.NewFetchRequest(), checkers: map[int32]*partitionChecker{}}
 	r.request.Version, r.request.MaxWaitMillis, r.request.MinBytes, r.request.MaxBytes = fetchVersion, fetchWaitMillis, 1, maxFetchBytes
 	r.request.SessionEpoch, r.request.Topics = 0, []kmsg.FetchRequestTopic{{Topic: t.name}}
 	for _, partition := range partitions {
@@ -43,7 +44,7 @@ func newReader(ctx context.Context, t *topic, address string, partitions []int32
 
 func (r *reader) listPartition(partition int32) {
 	position := kmsg.NewFetchRequestTopicPartition()
-	position.Partition, position.PartitionMaxBytes, position.FetchOffset = partition, maxPartitionFetchBytes, r.checkers[partition].recordCount
+	position.Partition, position.PartitionMaxBytes, position.FetchOffset = partition, r.partitionFetchBytes, r.checkers[partition].recordCount
 	r.request.Topics[0].Partitions = append(r.request.Topics[0].Partitions, position)
 }
 

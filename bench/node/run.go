@@ -58,7 +58,9 @@ func measureWorkload(ctx context.Context, s *servers, load workload, o *options)
 	load.partitionCount = max(cmp.Or(o.partitionCount, load.partitionCount)/clusterCount, 1)
 	load.connectionCount = (cmp.Or(o.connectionCount, load.connectionCount) + clusterCount - 1) / clusterCount
 	for remainingTime := o.warmUpTime; remainingTime > 0; {
-		warmUpOptions := options{readerCount: o.readerCount, maxGigabytes: o.maxGigabytes, duration: remainingTime, system: o.system}
+		warmUpOptions := options{
+			readerCount: o.readerCount, partitionFetchBytes: o.partitionFetchBytes, maxGigabytes: o.maxGigabytes, duration: remainingTime, system: o.system,
+		}
 		warmUp, err := (&run{servers: s, options: &warmUpOptions, load: load}).execute(ctx)
 		if err != nil {
 			return result{}, fmt.Errorf("warm up: %w", err)
@@ -152,7 +154,7 @@ func (r *run) connectClients(ctx context.Context, t *topic) error {
 			shuffled := slices.Clone(partitions)
 			rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 			for assigned := range slices.Chunk(shuffled, cmp.Or(r.load.partitionsPerReader, len(shuffled))) {
-				tailing, err := newReader(ctx, t, address, assigned, &r.progress)
+				tailing, err := newReader(ctx, t, address, assigned, r.options.partitionFetchBytes, &r.progress)
 				if err != nil {
 					return err
 				}
@@ -188,7 +190,7 @@ func (r *run) replayTopics(ctx context.Context) (bytesPerSecond float64, err err
 	for index, t := range r.topics {
 		for address, all := range t.partitionsByLeader {
 			for partitions := range slices.Chunk(all, max(partitionsPerReplayReader, len(all)/maxReplayReaderCount)) {
-				added, err := newReader(ctx, t, address, partitions, &r.progress)
+				added, err := newReader(ctx, t, address, partitions, r.options.partitionFetchBytes, &r.progress)
 				if err != nil {
 					return 0, err
 				}
