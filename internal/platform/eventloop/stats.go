@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/latency"
@@ -20,6 +21,8 @@ type Stats struct {
 type meter struct {
 	startedAt                       time.Time
 	passes, queueDelays, wakeDelays latency.Recorder
+	// longPassTime is the sum of the passes of at least minLongPassTime.
+	longPassTime atomic.Int64
 	// passStartedAt belongs to the loop.
 	passStartedAt time.Duration
 }
@@ -28,7 +31,10 @@ func (m *meter) readClock() time.Duration { return time.Since(m.startedAt) }
 
 func (m *meter) endPass() {
 	now := m.readClock()
-	m.passes.Observe(now - m.passStartedAt)
+	duration := now - m.passStartedAt
+	if m.passes.Observe(duration); duration >= minLongPassTime {
+		m.longPassTime.Add(int64(duration))
+	}
 	m.passStartedAt = now
 }
 
