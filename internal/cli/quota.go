@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
+	"github.com/churnlog/churnlog/internal/platform/auth"
 )
 
 const noQuota = "none"
@@ -131,6 +132,12 @@ func newQuotaListCommand() *cobra.Command {
 	command.ValidArgsFunction = options.completeArguments(listUserNames)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		list, err := callCluster(command, options, func(ctx context.Context, client *admin.Client) (admin.QuotaList, error) {
+			if len(arguments) > 0 {
+				// A user may read the quotas without the right to list users.
+				if _, err := client.FindUser(ctx, arguments[0]); err != nil && !errors.Is(err, auth.ErrPermissionDenied) {
+					return admin.QuotaList{}, err
+				}
+			}
 			return client.ListQuotas(ctx)
 		})
 		if err != nil {

@@ -23,6 +23,7 @@ func TestQuotasAreSetListedAndDeleted(t *testing.T) {
 		shell.requireExit(exitUsage, "quota "+arguments)
 	}
 	require.Contains(t, shell.requireExit(exitFailure, "quota set absent --producer-rate 1").stderr, "user not found")
+	require.Contains(t, shell.requireExit(exitFailure, "quota list absent").stderr, "user not found")
 	require.Contains(t, shell.requireExit(exitFailure, "quota delete --default-client-id").stderr, "quota not found")
 	shell.requireExit(exitSuccess, "quota delete --default-user")
 	expected := admin.Quota{QuotaEntity: admin.QuotaEntity{ClientID: "importer"}, ProducerByteRate: new(int64(5000))}

@@ -140,10 +140,10 @@ func (c *Client) CreateUser(ctx context.Context, request CreateUserRequest) (Use
 
 // DeleteUser resolves name once, so a retry cannot delete a later user of that name.
 func (c *Client) DeleteUser(ctx context.Context, name string) (User, error) {
-	user, err := c.findUser(ctx, name)
+	user, err := c.FindUser(ctx, name)
 	if errors.Is(err, metadata.ErrUserNotFound) { // unlike a lookup, a deletion revokes an abandoned creation
 		if err = c.deleteUserVersion(ctx, name, 0); err == nil {
-			user, err = c.findUser(ctx, name)
+			user, err = c.FindUser(ctx, name)
 		}
 	}
 	if err != nil {
@@ -157,7 +157,8 @@ func (c *Client) deleteUserVersion(ctx context.Context, name string, version uin
 	return c.Call(ctx, Request{Method: http.MethodDelete, Path: path}, &struct{}{})
 }
 
-func (c *Client) findUser(ctx context.Context, name string) (User, error) {
+// FindUser returns an error that wraps metadata.ErrUserNotFound if no user has name.
+func (c *Client) FindUser(ctx context.Context, name string) (User, error) {
 	list, err := c.ListUsers(ctx)
 	if err != nil {
 		return User{}, err
