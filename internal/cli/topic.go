@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -286,6 +287,10 @@ func formatRetention[T ~int64](limit T, format func(T) string) string {
 
 func formatPartitions(partitions []admin.Partition) string {
 	rows := [][]any{{"PARTITION", "LEADER", "TERM", "VOTERS", "ADDING"}}
+	hasAssignment := slices.ContainsFunc(partitions, func(partition admin.Partition) bool { return len(partition.AssignedNodes) > 0 })
+	if hasAssignment {
+		rows[0] = append(rows[0], "ASSIGNED")
+	}
 	for _, partition := range partitions {
 		var voterNames, addedNames []string
 		for _, member := range partition.Members {
@@ -295,7 +300,11 @@ func formatPartitions(partitions []admin.Partition) string {
 				addedNames = append(addedNames, member.Name)
 			}
 		}
-		rows = append(rows, []any{partition.Partition, partition.Leader, partition.Term, strings.Join(voterNames, ","), strings.Join(addedNames, ",")})
+		row := []any{partition.Partition, partition.Leader, partition.Term, strings.Join(voterNames, ","), strings.Join(addedNames, ",")}
+		if hasAssignment {
+			row = append(row, strings.Join(partition.AssignedNodes, ","))
+		}
+		rows = append(rows, row)
 	}
 	return formatTable(rows)
 }

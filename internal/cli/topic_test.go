@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/churnlog/churnlog/internal/api/admin"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
@@ -38,6 +40,22 @@ func TestTopicCommandsChainThroughDifferentNodes(t *testing.T) {
 	require.Zero(t, recreated.RetentionMillis)
 
 	require.Len(t, requireDocument[admin.Topic](first, "topic describe __controller").Partitions, 1)
+}
+
+func TestTopicDescriptionShowsManualAssignments(t *testing.T) {
+	t.Parallel()
+	shell, nodes := startTopic(t, 1)
+	require.NotContains(t, shell.requireExit(exitSuccess, "topic describe events").stdout, "ASSIGNED")
+	client, err := kadm.NewOptClient(kgo.SeedBrokers(nodes[0].KafkaListenAddress))
+	require.NoError(t, err)
+	defer client.Close()
+	ctx := nodetest.NewContext(t)
+	brokers, err := client.ListBrokers(ctx)
+	require.NoError(t, err)
+	responses, err := client.AlterPartitionAssignments(ctx, kadm.AlterPartitionAssignmentsReq{"events": {2: brokers.NodeIDs()}})
+	require.NoError(t, err)
+	require.NoError(t, responses.Error())
+	require.Regexp(t, `ADDING +ASSIGNED\n0 .* - +-\n1 .* - +-\n2 .* - +host-0\n`, shell.requireExit(exitSuccess, "topic describe events").stdout)
 }
 
 func TestAddedPartitionsAcceptAppendsAtOnce(t *testing.T) {

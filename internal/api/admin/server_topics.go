@@ -246,6 +246,11 @@ func (s *topicService) describePartition(view *metadata.View, group metadata.Gro
 			partition.Leader, partition.LeaderNodeID = description.Name, member.NodeID
 		}
 	}
+	for _, nodeID := range group.AssignedNodes {
+		if node, exists := view.GetNode(nodeID); exists {
+			partition.AssignedNodes = append(partition.AssignedNodes, node.Name)
+		}
+	}
 	return partition
 }
 

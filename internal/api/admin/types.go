@@ -130,6 +130,8 @@ type Partition struct {
 	Term         uint64          `json:"term"`
 	// Members includes the replica that an open move adds, which is not yet a voter.
 	Members []Member `json:"members"`
+	// AssignedNodes has the names of the nodes of a manual assignment, preferred leader first.
+	AssignedNodes []string `json:"assigned_nodes,omitempty"`
 }
 
 // Member is one replica of a group.
