@@ -47,6 +47,9 @@ func openSmallMock(t *testing.T, page string) *browser {
 			ConsumerGroupSummary: admin.ConsumerGroupSummary{Name: name}, Partitions: []admin.ConsumerGroupPartition{{Topic: "orders"}},
 		})
 	}
+	consumers.Measured = append(consumers.Measured, admin.ConsumerGroup{
+		ConsumerGroupSummary: admin.ConsumerGroupSummary{Name: "z\n\u202eorders"}, Partitions: []admin.ConsumerGroupPartition{},
+	})
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", dashboard.ServePage)
 	mux.HandleFunc("GET /assets/{name}", dashboard.ServeAsset)
@@ -72,6 +75,11 @@ func TestLinkSelectsOnlyItsOwnGroupOrTopic(t *testing.T) {
 			b.waitForText("section:has(input:focus) td:first-child", "^"+regexp.QuoteMeta(name+page.suffix)+"$")
 		}
 	}
+}
+
+func TestControlCharactersInANameAreEscaped(t *testing.T) {
+	t.Parallel()
+	openSmallMock(t, "consumers").waitForText(selectInCard("Consumer groups", "tbody tr:last-child a"), `^z\\u000a\\u202eorders$`)
 }
 
 func TestNodeWithoutAppendsHasNoLatency(t *testing.T) {

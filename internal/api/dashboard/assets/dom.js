@@ -26,10 +26,25 @@ export function createShape(tag, attributes = {}, ...children) {
 /** @type {<T extends Element>(element: T, attributes: Attributes, children: Child[]) => T} */
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    element.setAttribute(name, String(value));
+    element.setAttribute(name, name === "title" ? escapeText(String(value)) : String(value));
   }
-  element.append(...children);
+  element.append(...children.map(createNode));
   return element;
+}
+
+/**
+ * Replaces the characters that are invisible or reorder the text around them, with the escape sequences of JSON.
+ * @param {string} text
+ */
+function escapeText(text) {
+  return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (character) =>
+    character.replace(/./gs, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`),
+  );
+}
+
+/** @param {Child} child */
+function createNode(child) {
+  return typeof child === "string" ? new Text(escapeText(child)) : child;
 }
 
 /**
@@ -41,7 +56,7 @@ function fillElement(element, attributes, children) {
 export function updateChildren(parent, ...children) {
   const existingNodes = [...parent.childNodes];
   children.forEach((child, index) => {
-    const node = typeof child === "string" ? new Text(child) : child;
+    const node = createNode(child);
     const existing = existingNodes.at(index);
     if (!existing) {
       parent.appendChild(node);
