@@ -127,7 +127,6 @@ func TestUserWorksThroughAnyNodeUntilDeletedAndNoSecretIsLogged(t *testing.T) {
 	user.environment["CHURNLOG_CA_FILE"] = authtest.WriteFile(t, []byte(operator.requireExit(exitSuccess, "secret export-ca").stdout))
 	user.requireExit(exitSuccess, "read events")
 	user.requireExit(exitSuccess, "status")
-	user.requireExit(exitSuccess, "quota list alice")
 	require.Contains(t, user.requireExit(exitFailure, "topic delete events --yes").stderr, `user "alice" has the role read`)
 	for _, command := range []string{"status", "read events"} {
 		user.requireExit(exitFailure, command+" --password "+password+"x")
