@@ -118,6 +118,18 @@ func TestBenchNeedsTheRoleAdminOnlyForANewTopic(t *testing.T) {
 	require.Contains(t, shell.requireExit(exitFailure, commandLine+"absent").stderr, "requires the role admin")
 }
 
+func TestUserListsQuotasWithoutTheRightToListUsers(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, 1)
+	operator, user := newNodeShell(t, c.nodes[0], c.secretFile), newNodeShell(t, c.nodes[0], "")
+	password := strings.TrimSpace(operator.requireExit(exitSuccess, "user create alice --role read").stdout)
+	user.environment["CHURNLOG_USER"], user.environment["CHURNLOG_PASSWORD"] = "alice", password
+	user.environment["CHURNLOG_CA_FILE"] = authtest.WriteFile(t, []byte(operator.requireExit(exitSuccess, "secret export-ca").stdout))
+	operator.requireExit(exitSuccess, "acl create alice --operation describe-configs --cluster")
+	user.requireExit(exitFailure, "user list")
+	user.requireExit(exitSuccess, "quota list alice")
+}
+
 func TestUserWorksThroughAnyNodeUntilDeletedAndNoSecretIsLogged(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, 2)
