@@ -98,7 +98,7 @@ appends took up to 27 s. That was before slow nodes handed over.
 
 These runs had injected delay and no linger.
 
-![Append latency during run C](../docs/120-machines.svg)
+![Append latency during run C](120-machines.svg)
 
 No run lost, duplicated, reordered or altered a record, and no send failed.
 

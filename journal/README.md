@@ -144,6 +144,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [The slowest appends under churn](tail-under-churn.md)
 - [Workloads other than the reference](breadth.md)
 - [What the bug fixes cost in speed](cost-of-the-bug-fixes.md)
+- [Runs behind the advice on sizes and client settings](sizing-runs.md)
 - [120 machines](120-machines.md)
 - [The main job on 120 machines, after the I/O loops and the model of load](brief-setup-after-the-io-loops.md)
 - [The main job on 120 machines, beside Kafka and the third release](brief-setup-beside-kafka.md)
@@ -161,6 +162,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Do the Raft tests detect a missing rule?](raft-mutation-tests.md)
 - [Checking client histories of real processes](fault-harness.md)
 - [Testing real clients with default settings](client-harness.md)
+- [The test suites of franz-go and librdkafka](client-suites.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [What the sweeps found after copies, clocks and node health](sweeps-with-copies-and-sick-nodes.md)
 - [Independent check of the promises](independent-check.md)

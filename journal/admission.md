@@ -10,7 +10,7 @@ so the catch-up throttle's own wait made the copy look harmful.
 
 ## Design
 
-[Architecture](../docs/architecture.md#admission) describes the rule. The clock is per node and not per link. A window per link
+[Architecture](../docs/architecture.md#an-append) describes the rule. The clock is per node and not per link. A window per link
 needs acknowledgements of frames, which the protocol lacks, and its links drift apart, so the leader's WAL commit and its
 responses to clients are not shared. A commit needs only a quorum, so one slow follower delays no batch.
 
@@ -150,7 +150,7 @@ Groups take turns in one queue. A proposal needs a token per byte, and returns t
 
 | Tokens | Withdrawn while |
 | --- | --- |
-| A [pool](../docs/architecture.md#limits-that-follow-the-machine) that all groups share, refilled every second | 32 MiB times the buffer scale wait for the disk, or the WAL is near its budget |
+| A [pool](../docs/deployment.md#memory) that all groups share, refilled every second | 32 MiB times the buffer scale wait for the disk, or the WAL is near its budget |
 | 64 KiB per partition, and 8 MiB for all together; unlimited for the controller and consumer groups | Four times as much waits, or the WAL is over its budget |
 
 A leader whose producers outrun a required move also limits their rate in this queue. The time before admission is *queue time*, and

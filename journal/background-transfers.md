@@ -113,7 +113,7 @@ The join, the handshakes and slow start still take about 3 s. By calculation, a 
 
 ## Details: Rates
 
-The reason of a [move](../docs/placement.md) determines the priority of its copy, and the rate that is reserved for the receiving node
+The reason of a [move](../docs/control-plane.md#placement) determines the priority of its copy, and the rate that is reserved for the receiving node
 whatever the load. At 250 MB/s, 10 GB take 40 of the guaranteed 60 s. The setting `transfer-rate` overrides the reservation.
 
 | Priority | The node copies | Reserved rate | First |
@@ -123,13 +123,13 @@ whatever the load. At 250 MB/s, 10 GB take 40 of the guaranteed 60 s. The settin
 | 2 | The replicas of an unreachable node | 250 MB/s for all their receivers together | Smallest |
 | 3 | The replicas of a draining node | The same | Largest |
 | 3 | For a refill, or a higher replica count | 250 MB/s | Largest |
-| 3 | Either, with remote storage | [By their size](../docs/remote-storage.md#how-it-works) | Largest |
+| 3 | Either, with remote storage | [By their size](../docs/storage.md#segments) | Largest |
 | 4 | Only for balance | 42 MB/s | Largest |
 
 A node gets the highest rate among its copies, and the whole 250 MB/s throughout a refill. It is *overdue* while it has that rate reserved, has averaged under
 190 MB/s and receives under 200 MB/s. Only then do its copies [take disk time from commits](../docs/storage.md#bulk-work).
 
-Copies, [repairs](../docs/disk-faults.md) and [backlog reads](../docs/kafka.md) exceed their reserved rates while that does not delay appends. Each
+Copies, [repairs](../docs/troubleshooting.md#disks) and [backlog reads](../docs/kafka.md) exceed their reserved rates while that does not delay appends. Each
 node measures the service time of its appends in windows of 100 ms. Appends count as delayed if they take a third longer than when no transfer
 exceeded its reservation. For copies, they also do if commits take half as long again as usual. Every 200 ms a transfer's rate rises by 40%, or falls by 30% if most of its bytes met delayed appends
 on the receiver or their source. The scrub halves its rate then.

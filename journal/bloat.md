@@ -1,8 +1,7 @@
 # Bloat
 
 Nothing that a node holds may grow with past membership changes. Every structure already had a bound, but several bounds
-were so far above a small cluster's needs that approaching them looked like a leak. The method and the current figures
-are in [docs/soak.md](../docs/soak.md).
+were so far above a small cluster's needs that approaching them looked like a leak. The method is in [the manual](../docs/testing.md#soak-tests).
 
 ## What grew
 
@@ -163,7 +162,7 @@ and resident memory by 17%. With a `GOMAXPROCS` far above 8, the heap [exceeds t
 
 ![Each quantity against the number of node events, with its limit](../docs/bloat.svg)
 
-The [scrub](../docs/disk-faults.md) opens every segment, which can cause a peak of descriptors.
+The [scrub](../docs/troubleshooting.md#disks) opens every segment, which can cause a peak of descriptors.
 
 `churnlog-soak restart-storm` passed with an earlier release, in one run on each machine. The 120 processes saturate the 8 cores. No storm starts a
 move or brings back a retired node.

@@ -205,11 +205,11 @@ and the effect of concurrent drains was not isolated.
 
 ## Details: Streams and catch-up
 
-Only the target of a [required move](../docs/placement.md#required-moves) throttles producers, and `status` names its partition. Every 2 s the members learn the
+Only the target of a [required move](../docs/control-plane.md#required-moves) throttles producers, and `status` names its partition. Every 2 s the members learn the
 target's rate. Once producers exceed three quarters of it, the leader limits them to half of it, until the move has closed or no rate has arrived for 30 s.
 A checkpoint that is too old at its installation, or three rounds that retention ends, halve the rate again. The limit stays at 1 MiB/s or more
-after a halving, below a rate of 64 KiB/s and for a [failed](../docs/node-health.md#states) node. A target whose disk is full or stalled throttles nothing.
-Any other replica that stays behind is [lagging](../docs/node-health.md#lagging-nodes).
+after a halving, below a rate of 64 KiB/s and for a [failed](../docs/troubleshooting.md#unhealthy-nodes) node. A target whose disk is full or stalled throttles nothing.
+Any other replica that stays behind is [lagging](../docs/troubleshooting.md#unhealthy-nodes).
 
 Above a gap of 4 MiB, the round also requests the manifests of the other followers. Each chunk then comes from the source that
 lists it and has the fewest unanswered bytes. A source whose load exceeds 8 KiB and twice the median of the sources gets no requests,

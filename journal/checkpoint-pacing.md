@@ -66,7 +66,7 @@ frame, which could have satisfied the second form, so such renames no longer cou
 4. When that is durable, release the records before the base and unlink obsolete files.
 
 The sizes below are for a *budget* of 512 MiB. Above 2,048 replicas, it is 256 KiB per replica, up to the
-[buffer scale](../docs/architecture.md#limits-that-follow-the-machine) times 512 MiB and an eighth of the free space. A replica is checkpointed when one of these holds:
+[buffer scale](../docs/deployment.md#memory) times 512 MiB and an eighth of the free space. A replica is checkpointed when one of these holds:
 
 - The node has appended a random amount between 256 and 512 MiB since the replica's last checkpoint.
 - The replica itself has appended 64 MiB, or is among the largest when all together have 256 MiB without a checkpoint.

@@ -64,7 +64,7 @@ Six nodes on 8 cores, 100 records/s per client for 60 s, producers only, one run
 Each cell is p99.9 / worst, in milliseconds, from the time when a record was due. The goal for a planned change is 250 ms.
 The tables are from the release with cluster version 2. confluent-kafka 2.14 no longer waits 100 ms in a planned change, or 1 s after a crash.
 
-To the acknowledgement:
+The rows with a suffix use the [recommended settings](../docs/clients.md#recommended-settings). To the acknowledgement:
 
 | Client | Steady | Rebuild | Restart | Crash |
 | --- | --- | --- | --- | --- |

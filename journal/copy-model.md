@@ -1,6 +1,6 @@
 # Model checking copied data directories
 
-The lineage rules let two processes answer as one voter, which the model could not express. [docs/model.md](model-check.md#details-copies) has the bounds.
+The lineage rules let two processes answer as one voter, which the model could not express. [The model check](model-check.md#details-copies) has the bounds.
 
 | Encoding | Verdict |
 | --- | --- |

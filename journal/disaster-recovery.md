@@ -2,7 +2,7 @@
 
 A group whose majority was gone had no way back, and `recover trust-disk` could only say so. Forcing a configuration on a survivor is easy.
 The hard part is that the old majority may not be gone, and that the controller, which records every other decision, may be the group in question.
-[docs/disaster-recovery.md](../docs/disaster-recovery.md) states the result. Only the chosen options were built. The others were rejected by reasoning.
+[The manual](../docs/control-plane.md#disaster-recovery) states the result. Only the chosen options were built. The others were rejected by reasoning.
 
 ## Separating the two logs of a group
 
@@ -135,4 +135,4 @@ Two views have diverged if they belong to different recoveries, or if one has a 
     go test ./test/e2e -run 'DisasterRecovery|RunbookRecovers'             # real processes and Kafka clients
 
 A random run loses any number of 3 to 7 simulated nodes, once or twice, during moves and appends. They return, in contact or cut off, between recoveries that overlap
-and whose coordinators lose power. The [model](../docs/model.md) and the [simulator](../docs/testing.md) do not cover disaster recovery.
+and whose coordinators lose power. The [model](../docs/testing.md#the-model) and the [simulator](../docs/testing.md) do not cover disaster recovery.

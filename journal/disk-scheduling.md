@@ -179,7 +179,7 @@ With 5,000 replicas and 20 MB/s per node, a profile gave checkpoints 16% of the 
 ## Details: Bulk work
 
 A commit waits behind whatever the device has queued. So a node's direct reads and writes (copies, backlog reads, scrubs), checkpoint
-syncs and deletions pass one *window*, in FIFO order and in steps. The [rates](../docs/placement.md#copy-rates) decide how much is demanded.
+syncs and deletions pass one *window*, in FIFO order and in steps. The [rates](../docs/control-plane.md#copy-rates) decide how much is demanded.
 
 | Condition | Bytes at the device |
 | --- | --- |
@@ -187,6 +187,6 @@ syncs and deletions pass one *window*, in FIFO order and in steps. The [rates](.
 | No commit for 100 ms, and the last ones were not slow | Reads bypass the window, until the next commit starts. |
 | The window stays full | It doubles while that raises its rate by 40%, up to 8 MiB. |
 | Commits take twice their usual time plus 2 ms | It restarts at 256 KiB, and grows only to reach 200 MB/s. Freeing a deleted file waits for up to 10 s. |
-| A refill is [overdue](../docs/placement.md#copy-rates) | It grows by a quarter every 100 ms, on the receiver and its sources, whatever that costs commits. |
+| A refill is [overdue](../docs/control-plane.md#copy-rates) | It grows by a quarter every 100 ms, on the receiver and its sources, whatever that costs commits. |
 
 A deleted file loses its name at once, and its blocks in steps of 1 MiB.

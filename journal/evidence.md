@@ -14,7 +14,7 @@ Simulator checks are files in `internal/testing/simulation`, and scenarios are i
 | Simulator | `check_durability.go` |
 | Tests | `TestCrashAtEveryOperationKeepsAcknowledgedState`, `TestProposalIsNotAcknowledgedByAnotherLeadersEntryAtItsIndex`, `TestAllNodesAreKilledUnderLoad` |
 | Scenarios | `commit_during_configuration_change`, `power_loss` |
-| Separate machines | [Power losses](../docs/testing.md#power-losses) |
+| Separate machines | [Power losses](../docs/testing.md#the-fault-harness) |
 
 ## 2. One order and linearizable reads
 
@@ -38,7 +38,7 @@ Simulator checks are files in `internal/testing/simulation`, and scenarios are i
 
 | Evidence | Names |
 | --- | --- |
-| Harness | [`--stale-rejoins`](../docs/testing.md#stale-acknowledgements), and `delay` during `rejoin` and `rebuild` |
+| Harness | [`--stale-rejoins`](../docs/testing.md#the-fault-harness), and `delay` during `rejoin` and `rebuild` |
 | Simulator | `check_incarnation.go` |
 | Tests | `TestLateAcknowledgementsOfAnEarlierIncarnationAreDropped`, `TestOneStaleIdentityDropsMessageBeforeItsTermApplies` |
 | Scenarios | `rejoin_with_delayed_acknowledgements`, `response_from_earlier_session` |
@@ -62,14 +62,14 @@ Simulator checks are files in `internal/testing/simulation`, and scenarios are i
 | A successful leader transfer commits or redirects every append. | | `TestSlowLeaderTransferFailsNoProposal` |
 | A deleted topic holds its name until each partition has committed its final entry, even on nodes that are being removed. | | `check_membership.go`, `TestDeletionWithoutAQuorumWaitsForARecovery` |
 | A [committed offset](../docs/consumer-groups.md#guarantees) is durable, and OffsetFetch is linearizable. | `stale-offset`, `unknown-offset` | `check_consumers.go`, `TestCommitIsFencedWhenApplied` |
-| An [abandoned request](../docs/consumer-groups.md#abandoned-requests) undoes no later one. | `late-commit` | `check_consumers.go`, `TestAbandonedCommitDoesNotUndoLaterCommit`, `TestAbandonedSubmissionDoesNotUndoLaterOne`, `TestLateTrimToEndKeepsLaterRecords`, `TestNoAPIChangesAnythingForAClientThatMayHaveLeft`, `TestRetryAfterUnknownOutcomeTakesEffectAtMostOnce` |
-| ListGroups returns [every group](../docs/consumer-groups.md#listing) or an error. | | `TestGroupListIsCompleteIfNodeIsDrainedBetweenAnswers` |
+| An [abandoned request](../docs/consumer-groups.md#guarantees) undoes no later one. | `late-commit` | `check_consumers.go`, `TestAbandonedCommitDoesNotUndoLaterCommit`, `TestAbandonedSubmissionDoesNotUndoLaterOne`, `TestLateTrimToEndKeepsLaterRecords`, `TestNoAPIChangesAnythingForAClientThatMayHaveLeft`, `TestRetryAfterUnknownOutcomeTakesEffectAtMostOnce` |
+| ListGroups returns [every group](../docs/consumer-groups.md#guarantees) or an error. | | `TestGroupListIsCompleteIfNodeIsDrainedBetweenAnswers` |
 | One user below `admin` cannot fill a consumer group shard. | | `TestOneUserCannotFillAShard` |
-| Moving a coordinator causes no rebalance and fails no commit, except [Java's asynchronous ones](../docs/consumer-groups.md#when-a-coordinator-departs) at its exit. | | `TestNoRequestFailsWhileEveryOtherNodeIsRebuiltAndRestarted`, `TestDrainedNodeRedirectsHeartbeatsAndForwardsCommits` |
+| Moving a coordinator causes no rebalance and fails no commit, except [Java's asynchronous ones](../docs/consumer-groups.md#guarantees) at its exit. | | `TestNoRequestFailsWhileEveryOtherNodeIsRebuiltAndRestarted`, `TestDrainedNodeRedirectsHeartbeatsAndForwardsCommits` |
 | An attempt that gets NOT_LEADER_OR_FOLLOWER or NOT_ENOUGH_REPLICAS is never appended. | `refused-write` | `TestProduceDistinguishesRefusalFromUnknownOutcome` |
 | Forwarding never duplicates or reorders the appends of a connection. | `duplicate`, `refused-write` | `TestLostResponseIsAnUnknownOutcomeAndIsNotRepeated`, `TestAppendsKeepTheirOrderWhileEveryNodeIsDrained` |
 | A fault causes only [errors that clients retry](../docs/kafka.md#errors). | `client-error` | `TestDisconnectIsAResetIfTheClientShouldRetry`, `TestRefusalsAreRetriableWithoutController`, `TestTransientControllerErrorsHaveRetriableCodes` |
-| An exiting node [moves admin requests](../docs/kafka.md#admin-requests-during-an-exit) to other nodes, and does not keep the clients of a node that reuses its broker ID. | | `TestDepartingNodeRedirectsTopicChanges`, `TestBrokerIDIsReusedOnlyAfterItsProcessHasExited`, `TestRetiredNodeDisconnectsAfterARefusal` |
+| An exiting node [moves admin requests](../docs/architecture.md#handover) to other nodes, and does not keep the clients of a node that reuses its broker ID. | | `TestDepartingNodeRedirectsTopicChanges`, `TestBrokerIDIsReusedOnlyAfterItsProcessHasExited`, `TestRetiredNodeDisconnectsAfterARefusal` |
 | Commands and the rebuild runbook continue while another node is paused or down. | | `TestCommandsContinueWhileANodeIsPaused`, `TestRunbookScriptsFinishWhileAnotherNodeIsDown` |
 | An empty or old disk, or one with a damaged WAL, recovers before it counts toward a majority. A replica with damaged segments votes during its repair. | Disk faults | `TestRestoredBackupIsRecovering`, `TestBitFlipInWALIsHarmlessOrDetected`, scenario `two_old_disks` |
 | A copy of a running node is refused for good. Once a copy has recovered, its original counts toward no majority. | `clone` | `faults_copy.go`, scenarios `superseded_*`, `TestRunningOriginalWinsAndKeepsItsLinks`, `TestCopyBesideItsRunningOriginalStaysRefused`, `TestOriginalCannotElectAVoterThatLacksTheRecordsOfItsCopy` |
@@ -80,13 +80,13 @@ Simulator checks are files in `internal/testing/simulation`, and scenarios are i
 | After an orderly reboot, four of five voters recover by themselves. | | `check_shutdown.go`, `TestAllNodesRestartAndRebootWithoutSomeUnderLoad`, scenarios `shutdown_*` |
 | Damaged bytes reach no client or other replica, and are repaired. | `unknown-record`, `verify` | `TestEveryDamagedByteIsDetected`, `TestCatchUpAvoidsAndReportsADamagedSource` |
 | After faults end, the cluster becomes healthy without an operator. | After each round | `check_convergence.go` |
-| A node exits with status 0 after SIGTERM or its removal. Otherwise it stops only after a failed write or sync, or as a [refused copy](../docs/copies.md). | Every process | `TestRemovedNodeExitsCleanlyAlsoAfterRestart` |
+| A node exits with status 0 after SIGTERM or its removal. Otherwise it stops only after a failed write or sync, or as a [refused copy](../docs/runbooks/backup.md#copies-without-a-fork). | Every process | `TestRemovedNodeExitsCleanlyAlsoAfterRestart` |
 | Appends, reads and elections need no controller, except [after a reboot of a group's majority](../docs/guarantees.md#backups-from-a-smaller-group). | | `TestDataPathAndSoftStateWorkWithoutControllerQuorum` |
 | A removed or raised retention limit deletes no record that is appended afterward. | | `TestRemovedRetentionLimitDeletesNoLaterRecord` |
 | A minority of wrong clocks expires nothing early, does not stop retention, and is named by `status`. | | `check_time.go`, `TestBrieflyWrongClocksNeitherShortenNorExtendRetention`, `TestWrongClocksExpireNoConsumerGroup`, `TestWrongClockIsNamedAndDeletesNoRecord` |
-| One node with few links or seconds of delay is [named and repaired](../docs/node-health.md), and blocks no drain or new topic. | `lasting-partial-partition`, `lasting-delay` | `check_health.go`, `TestUnhealthyNodeIsRepairedAndStaysEmptyUntilItRecovers`, `TestUnhealthyNodeBlocksNothingBeforeItsRepair` |
+| One node with few links or seconds of delay is [named and repaired](../docs/troubleshooting.md#unhealthy-nodes), and blocks no drain or new topic. | `lasting-partial-partition`, `lasting-delay` | `check_health.go`, `TestUnhealthyNodeIsRepairedAndStaysEmptyUntilItRecovers`, `TestUnhealthyNodeBlocksNothingBeforeItsRepair` |
 | A restart moves no replica. | | `TestRestartOfAllNodesLosesNothingAndMovesNothing` |
 | The status is not healthy while a partition refuses appends for lack of space. | | `TestStatusIsUnhealthyWhileAPartitionRefusesAppendsForSpace`, `TestStatusSaysWhetherWritesWork` |
 | Idle connections [stop no node and lock out nobody](../docs/deployment.md#open-files). | | `TestIdleConnectionsBeyondTheDescriptorLimitLockOutNobody` |
 | `/readyz/voters` succeeds only once the node's voters have recovered and caught up. | | `TestVotersAreReadyOnlyOnceAnotherNodeCanStop` |
-| A disk at `disk-limit` stops only appends. At 98%, [offset commits](../docs/consumer-groups.md#limits) stop too, and [without any space](../docs/disk-faults.md#no-space-at-all) votes and starts wait. A failed sync stops the node. | | `TestDisksThatFillAtRandomLoseNothing`, `TestFailedSyncDeletesMarkerAndAcknowledgesNothing` |
+| A disk at `disk-limit` stops only appends. At 98%, [offset commits](../docs/consumer-groups.md#limits) stop too, and [without any space](../docs/storage.md#full-disks) votes and starts wait. A failed sync stops the node. | | `TestDisksThatFillAtRandomLoseNothing`, `TestFailedSyncDeletesMarkerAndAcknowledgesNothing` |

@@ -93,7 +93,7 @@ The tuned client misses the goal of 100 ms. I did not trace its slowest appends.
 ## Details: After a crash
 
 Clients refresh their metadata as soon as a connection breaks, and some not again for 1 to 5 s. Metadata therefore
-[waits for the election](../docs/kafka.md#metadata) instead of naming the dead leader. A client can see the crash before the node does,
+[waits for the election](../docs/kafka.md#differences-from-kafka) instead of naming the dead leader. A client can see the crash before the node does,
 so the node first checks the leaders that it would name:
 
 | Leader | Check |

@@ -152,7 +152,7 @@ every consumer must reach the end of the log.
 ## Details: Clients and anomalies
 
 Three idempotent franz-go producers and three tailing consumers connect through proxies: with default settings, with tuned
-ones, and pinned to protocol versions that nodes [forward](../docs/handover.md).
+ones, and pinned to protocol versions that nodes [forward](../docs/architecture.md#handover).
 Their silent recovery from sequence errors and from out-of-range offsets is turned off. Six more clients per node send it
 single Produce, Fetch and ListOffsets attempts, in new and old versions, whether or not it leads. Together they append about 700 unique records a second.
 Some are copied to a topic with 4 s of retention, which only `verify` checks. At the end a new consumer reads the final log.
@@ -178,7 +178,7 @@ Offsets fix the order of all operations, so these comparisons decide linearizabi
 
 ## Details: What it does not cover
 
-- The page cache survives `reboot`, so it cannot detect a missing sync, as [power losses](../docs/testing.md#power-losses) do. The simulator loses and tears unsynced writes, and also
+- The page cache survives `reboot`, so it cannot detect a missing sync, as [power losses](../docs/testing.md#the-fault-harness) do. The simulator loses and tears unsynced writes, and also
   covers full disks, failed syncs and address changes.
 - It injects no clock skew.
 - It limits the time to recover after a round, but not the delay of a request during one.

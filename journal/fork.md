@@ -56,7 +56,7 @@ shutdown record. Handshakes then keep the two clusters apart.
 1. A node whose stored view has another ID with the same second half removes all addresses, maintenances and controller replicas from that view, and raises it to
    cluster version 2. The view keeps the ID from `init`, from which password salts derive.
 2. The copies find each other through `--join`. The node with the lowest ID waits until all members of the newest view answer, and logs the missing ones every 10 s.
-3. It [restarts the controller](../docs/disaster-recovery.md#restarting-the-controller) from that view, and declares no node lost. Until then each copy keeps the replicas of its own view.
+3. It [restarts the controller](../docs/control-plane.md#disaster-recovery) from that view, and declares no node lost. Until then each copy keeps the replicas of its own view.
 
 A node that was removed during the backup can connect until step 3. If the members lack a complete log of some group, step 2 also waits for each such node
 that a copy's view lists. One whose log is kept becomes a member in state `removing`. It exits once its replicas have moved, and the others exit at once.

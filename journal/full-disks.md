@@ -46,7 +46,7 @@ Copies receive zeros for those bytes. `verify` checks the checksums of the rest 
 An exhausted replica that is behind frees the segments that retention has passed on its source, and copies the rest
 when that leaves it below the limit. Its group counts as under-replicated meanwhile. If the group needs it for a quorum, the copy may take half of
 its free space. With a larger gap the replica counts as down. The controller places no replica on a
-node above 85%, and [moves replicas off it](../docs/placement.md#balance) while another node has room. Otherwise add space, shorten retention or drain the node, as in the [runbook](../docs/runbooks/recovery.md#a-full-disk).
+node above 85%, and [moves replicas off it](../docs/control-plane.md#balance) while another node has room. Otherwise add space, shorten retention or drain the node, as in the [runbook](../docs/runbooks/recovery.md#a-full-disk).
 
 ## Details: No space at all
 

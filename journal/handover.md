@@ -75,12 +75,12 @@ It follows a hint only after a running refresh, so a pause there would delay pla
 
 ## Details: Who is refused and who is forwarded
 
-The client's [profile](../docs/handover.md#who-is-refused-and-who-is-forwarded) and the protocol version of a request tell what a refusal would cost.
+The client's [profile](../docs/architecture.md#handover) and the protocol version of a request tell what a refusal would cost.
 
 | Request | Typical clients | Answer | The client moves |
 | --- | --- | --- | --- |
 | Produce 10-11 | Java, franz-go | NOT_LEADER_OR_FOLLOWER with the new leader | at once; franz-go lingers 10 ms again |
-| Produce 11, idempotent, after 50 ms without a request | franz-go | forwarded, unless the node [departs](../docs/handover.md#exit) | at its next metadata refresh |
+| Produce 11, idempotent, after 50 ms without a request | franz-go | forwarded, unless the node [departs](../docs/architecture.md#handover) | at its next metadata refresh |
 | Produce 10 | librdkafka 2.5+ | forwarded; the success names the leader | at once; without idempotence, once it has no later batch in flight |
 | Produce 9 | sarama | NOT_LEADER_OR_FOLLOWER | after 100 ms |
 | Produce 3-8 or `acks=0` | kafka-go, kafka-python, kafkajs, librdkafka 2.0 | forwarded | at its next metadata refresh, or when the node exits |
@@ -131,11 +131,11 @@ Slow producers therefore delay the exit only if it follows the handover within s
 and refreshes its metadata. That costs franz-go 250 ms if it asks the same node, and up to 5 s if it has just refreshed.
 A node that starts at the same address holds their requests for up to 500 ms, until it has joined.
 
-A removed node still reaches the leaders, on [connections](../docs/peer-protocol.md#forwarding) that need no membership. It learns of
+A removed node still reaches the leaders, on [connections](../docs/formats.md#the-peer-protocol) that need no membership. It learns of
 leader changes and new nodes from their answers. It receives no more metadata, so it does not see new topics or users.
 It asks a member for added partitions before each Metadata response and for deleted users every 100 ms, and accepts no user after a restart.
 
-[Admin requests](../docs/kafka.md#admin-requests-during-an-exit) move to other nodes too.
+[Admin requests](../docs/architecture.md#handover) move to other nodes too.
 
 ## Details: Broker IDs
 

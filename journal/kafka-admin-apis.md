@@ -60,7 +60,7 @@ a second revocation path and leave a leaked password in use. Kafka requires only
 
 ## What the clients' suites found
 
-The current counts are in docs/kafka-compatibility.md. kafka-go 0.4.51 ran only before transactions, ACLs, compaction and these APIs: 118 subtests passed, 17 failed
+[The counts](client-suites.md) have their own entry. kafka-go 0.4.51 ran only before transactions, ACLs, compaction and these APIs: 118 subtests passed, 17 failed
 and 7 skipped themselves. In that first run, two failures were faults of churnlog:
 
 - librdkafka 0057: Metadata reported an illegal topic name as unknown, so the producer kept its records and waited.

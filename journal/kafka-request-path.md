@@ -78,8 +78,8 @@ for its partitions, and disconnects at a request for configs. A removed one also
 ## Details: Contents of Metadata
 
 - The broker list has the live nodes and every node that the response names as a leader. It omits a node that is draining, being removed or stopping once it leads no partition.
-- An [isolated node](../docs/handover.md#stranded-clients) also lists the nodes that it suspects. It disconnects Java, librdkafka and franz-go if they ask for all topics. Otherwise a node without controller contact lists the topics that it knows.
+- An [isolated node](../docs/architecture.md#handover) also lists the nodes that it suspects. It disconnects Java, librdkafka and franz-go if they ask for all topics. Otherwise a node without controller contact lists the topics that it knows.
 - If two nodes have the same address, as after a rebuild, only the live one is listed, or else the newer one.
 - If a leader is down, the response waits for its successor, until 1 s after the first request that found it so. Otherwise a partition reports its last leader during an election. A running node never lowers an epoch. From cluster version 3 on, a new topic's epochs exceed those of deleted topics, unless those had a disaster recovery.
 - The in-sync replicas are the leader and the voters on live nodes.
-- The controller ID is a live broker. Any broker that is not [departing](../docs/kafka.md#admin-requests-during-an-exit) accepts the requests that change topics.
+- The controller ID is a live broker. Any broker that is not [departing](../docs/architecture.md#handover) accepts the requests that change topics.

@@ -44,7 +44,7 @@ view that deleted a replica.
 
 ## Details: Lineages
 
-A [copy of a data directory](../docs/copies.md) gives one replica two processes. So a recovery entry also names the `LineageID` of the process that
+A [copy of a data directory](../docs/runbooks/backup.md#copies-without-a-fork) gives one replica two processes. So a recovery entry also names the `LineageID` of the process that
 it recovers, and supersedes all other lineages of that replica as soon as it is appended.
 
 | Rule | Reason |
@@ -57,7 +57,7 @@ After `recover trust-disk`, a replica is exempt until a leader has appended its 
 
 ## Details: Lineages
 
-A *lineage* is a sequence of processes of one node in which each start had the [proof of a current disk](../docs/disk-faults.md#old-and-damaged-disks).
+A *lineage* is a sequence of processes of one node in which each start had the [proof of a current disk](../docs/troubleshooting.md#disks).
 Any other start draws a random `LineageID`, so a copy never has that of its original. Each group
 [counts only the lineage of a replica's last recovery](../docs/consensus.md#lineages). That protects the records whatever the timing. The rules
 on this page, in `internal/core/control/lineage`, choose the process that remains.
@@ -92,7 +92,7 @@ In cluster version 2, a handshake also carries a lineage commit from each side's
 passed without, or has not reached although the controller's heartbeats arrive. So two histories stay apart even if one dials the other.
 
 A node also ignores a refused peer's statement that it is retired, so `recover apply` in a drill stops no production node. The exception is
-a peer at its stored address, while no other process of that node is linked. With a later history, that is a rebooted survivor of a [disaster recovery](../docs/disaster-recovery.md).
+a peer at its stored address, while no other process of that node is linked. With a later history, that is a rebooted survivor of a [disaster recovery](../docs/control-plane.md#disaster-recovery).
 
 A node remembers the last process of each controller voter. It holds a moved process with an older disk for 3 s, and refuses such
 processes while they are a majority.

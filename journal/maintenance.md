@@ -57,4 +57,4 @@ proposed with the version of the view from before that poll. The state machine r
 hosts one, has changed since. It likewise refuses a move that was planned before the maintenance of one of the group's voters.
 So concurrent requests and plans are checked in commit order, whichever leader proposed them.
 
-The expiry is a [cluster time](../docs/clocks.md) in the node's row. The controller leader checks it once a second.
+The expiry is a [cluster time](../docs/troubleshooting.md#clocks) in the node's row. The controller leader checks it once a second.

@@ -54,4 +54,4 @@ Raft never reads its log from disk. A follower that is behind the leader's memor
 | All entries | 192 MiB | groups with uncommitted entries hold proposals |
 | Bytes that wait for the disk | 32 MiB; 128 MiB | leaders hold the proposals of the first row; they hold all, and followers drop entries |
 
-If producers outrun the copy of a required move, the leader [limits that group's appends](../docs/peer-protocol.md#streams-and-catch-up) to half of its rate.
+If producers outrun the copy of a required move, the leader [limits that group's appends](../docs/formats.md#the-peer-protocol) to half of its rate.

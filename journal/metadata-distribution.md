@@ -117,7 +117,7 @@ at most 500 responses per second, and a watcher 50 updates.
 
 Nodes are ranked: voters of the controller group first, then by node ID. Voters watch the controller leader. Every other
 node chooses at random among the first quarter, and at least the first five, of the live nodes that precede it, avoiding the
-leader and nodes whose [network has failed](../docs/node-health.md). It considers only its own zone if that has such a node, and after a slow dial
+leader and nodes whose [network has failed](../docs/troubleshooting.md#unhealthy-nodes). It considers only its own zone if that has such a node, and after a slow dial
 it prefers those to which it has a link. So the tree has no cycle and logarithmic depth and fan-out. It stays connected without a
 controller leader, and the loss of a zone leaves the branches of the others intact. A node whose source fails probes two candidates, and
 takes the first that answers.
@@ -127,7 +127,7 @@ for 2.5 s, plus the round trip to its source, probes join addresses, random memb
 recent heartbeats or a newer view, or to any member if it has no source. This routes around a source that is cut off.
 Above 16 nodes, only about 16 probe in a round, besides the root, the voters and nodes without a view or with a new address.
 Probing also reconnects a cluster in which every address has changed, provided that the `--join` addresses lead to each other.
-A node that has both moved and rebooted [uses only those at first](../docs/copies.md#separating-histories).
+A node that has both moved and rebooted [uses only those at first](../docs/consensus.md#lineages).
 A node that restarts at its stored address waits 2.5 s before it probes, or 10 s while it has a source, unless it is the root of the tree.
 
 ## Details: The controller
@@ -137,9 +137,9 @@ therefore has about as many links as any node near the root. A voter without a l
 
 A node is live while its link to the leader is up, or while it is not suspected and has reported within 15 s. The leader dials
 nodes that are suspected or have not reported for 7.5 s, at most 32 at a time. A new leader starts all downtimes at zero.
-A live node can still be [unhealthy](../docs/node-health.md), and then counts as down for placement.
+A live node can still be [unhealthy](../docs/troubleshooting.md#unhealthy-nodes), and then counts as down for placement.
 
-Each node reports its disk usage, its links, its [load](../docs/placement.md#spare-capacity) and, for the groups that it leads, creation, closed moves, sealing, size and append rate.
+Each node reports its disk usage, its links, its [load](../docs/control-plane.md#balance) and, for the groups that it leads, creation, closed moves, sealing, size and append rate.
 Committed facts are sent at once, and a report with the changed sizes and rates every 5 s. The controller proposes a fact until the metadata
 reflects it. A node sends everything again to a new leader and after a failed call.
 

@@ -1,7 +1,7 @@
 # Model checking the consensus rules
 
 The Raft core had passed its scenarios and 8,000 simulated runs. Random runs rarely line up several rollbacks under
-one leader, so the recovery rule needed an exhaustive search. [docs/model.md](../docs/model.md) describes the result.
+one leader, so the recovery rule needed an exhaustive search. [The manual](../docs/testing.md#the-model) describes the result.
 
 ## The bug that it found
 

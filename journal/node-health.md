@@ -58,7 +58,7 @@ The machine that lost 38% of its CPU time in the run on 120 machines was not rep
 | `disk-slow` | Its WAL syncs take over 3 times the median, and 100 ms more. | 4 s | degraded |
 | `link-faulty` | Its link to one peer is down or delayed. Both ends get this state. Or its [responses do not reach clients](#details-clients). | 10 s | degraded |
 | `flapping` | Most of its links have failed and returned three times, at most 15 s apart, without a restart. Or it has lost a leadership three times, at most a minute apart, each time within 3 s of the return of two links, as when its large packets are lost. | | degraded |
-| `disk-faulty` | It cannot overwrite a [damaged file](../docs/disk-faults.md). | 4 s | degraded |
+| `disk-faulty` | It cannot overwrite a [damaged file](../docs/troubleshooting.md#disks). | 4 s | degraded |
 | `disk-stalled` | Its disk has completed no pending write for 2 s. | 3 s | failed |
 | `disconnected` | Its links to two or more live peers are down. Or for 15 s its copies get only timeouts, from two or more peers, as when it receives no large packets. | 3 s | failed |
 | `delayed` | Round trips to two or more live peers take 1 s or more. Or their heartbeats wait that long behind entries, although those peers have a link that is four times as fast. | 3 s | failed |
@@ -71,7 +71,7 @@ A *failed* node also counts as down:
 | New topics | It receives no replica. A partition that was being created on it is created again elsewhere. |
 | Moves | It is no target and no source of copies. Open moves to it are aborted once the fault has lasted 10 s. A move to a `delayed` node continues unless it blocks the drain or repair of another machine, so a node that joins with a delay catches up. |
 | Leaders | It hands them over. A `delayed` leader steps down without a transfer, even if its followers lag, so its appends in flight must be retried. From a round trip of 3 s, its followers elect another without waiting for that. |
-| Repair | Its replicas are rebuilt elsewhere after `--dead-node-timeout`, or [sooner if at risk](../docs/placement.md#repair-by-risk) and it is not `delayed`. `node drain` starts that at once. It stays a member. |
+| Repair | Its replicas are rebuilt elsewhere after `--dead-node-timeout`, or [sooner if at risk](../docs/control-plane.md#required-moves) and it is not `delayed`. `node drain` starts that at once. It stays a member. |
 | Quorums | Its replicas still vote, so a partition that needs them keeps working and can move, if its voters reach each other. |
 | Sole replicas | On a `disconnected` node, they move to a node that it has a link to. If none is eligible, the others are tried in turn: a move is aborted once its link has been down for 3 s, and that target is avoided for 5 minutes. |
 | Metadata tree | Its watchers choose other sources, and it reports no peer as down. |

@@ -52,7 +52,7 @@ Groups that the fewest further failures would stop go first, and then the larges
 whole zone if each would otherwise get more than 2 GiB.
 
 A move is aborted when its target is draining, removing, over 92.5% full or unreachable for 30 s (or the dead-node
-timeout, if shorter), or has [failed](../docs/node-health.md#states) for 10 s. It is also aborted when its reason ends: the node is undrained or returns, or the replica count
+timeout, if shorter), or has [failed](../docs/troubleshooting.md#unhealthy-nodes) for 10 s. It is also aborted when its reason ends: the node is undrained or returns, or the replica count
 changes back.
 
 A target is *stalled* if it has open moves and for 30 s receives no byte of their copies, syncs no backlog from a log and completes no move, or goes down three times. Its moves are aborted, `status` names it,

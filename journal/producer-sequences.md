@@ -59,7 +59,7 @@ of its keys, values and headers.
 | Higher epoch, sequence 0 | Appended |
 | Lower epoch | `INVALID_PRODUCER_EPOCH` |
 | Unknown ID, sequence 0 | Appended |
-| Unknown ID that was evicted, or issued before the topic was created or last [recovered](../docs/disaster-recovery.md) | Appended, whatever its sequence. From cluster version 3 on, a sequence other than 0 first gets `NOT_ENOUGH_REPLICAS` once, and is out of order while it continues such a refused batch |
+| Unknown ID that was evicted, or issued before the topic was created or last [recovered](../docs/control-plane.md#disaster-recovery) | Appended, whatever its sequence. From cluster version 3 on, a sequence other than 0 first gets `NOT_ENOUGH_REPLICAS` once, and is out of order while it continues such a refused batch |
 | A known producer's first append after a disaster recovery, with a gap before it | The same |
 | Anything else | `OUT_OF_ORDER_SEQUENCE_NUMBER`. librdkafka first gets `NOT_ENOUGH_REPLICAS` once, because the retry that fills the gap may follow |
 

@@ -129,7 +129,7 @@ that has responded in this session without the `recovering` flag.
 | Follows a response of at least 64 KiB | At once, ahead of all entries |
 | Is any other | In the frames of the next batch, or at once if none is in flight |
 
-Probes in frames of their own go to the nearest and least [stalled](../docs/placement.md#stalls) peers that complete a quorum, and to all peers after 2 ms and two round trips.
+Probes in frames of their own go to the nearest and least [stalled](../docs/control-plane.md#balance) peers that complete a quorum, and to all peers after 2 ms and two round trips.
 
 The digests differ for a moment during a membership change or an election. A read that lacks a majority for that reason
 uses a round of its own group. `StartRead` returns a round that begins at the next output, so reads of one loop iteration share it. The round is
@@ -138,4 +138,4 @@ confirmed when a quorum has echoed it. A leader accepts reads only after it has 
 A transfer first waits until the target has synced the entries that preceded it, so a slow target delays no client.
 Then the leader refuses proposals. When its whole log is committed and on the target, it tells the target
 to start an election without a pre-vote. So a transfer that ends within its timeout leaves no proposal undecided.
-A target without links to a majority starts no election. A [delayed](../docs/node-health.md) leader steps down instead, if the others that have not failed are a quorum.
+A target without links to a majority starts no election. A [delayed](../docs/troubleshooting.md#unhealthy-nodes) leader steps down instead, if the others that have not failed are a quorum.

@@ -49,7 +49,7 @@ three voters.
 | The rule for three voters | `shutdown-three-voters` | A votes for C and then B, is restored, and commits with C. |
 | The rule without the exemption | `shutdown-without-faults`, `SHUTDOWN_EXEMPTION` | Violates `ELECTABLE_WITHOUT_ONE`: the recovery entry revokes the records that the next election needs. |
 
-[docs/model.md](model-check.md#details-shutdown-records) lists the exhaustive searches in which the complete rule holds. Searches
+[The model check](model-check.md#details-shutdown-records) lists the exhaustive searches in which the complete rule holds. Searches
 with four voters passed too, but they prove little. Three of four are safe with one old disk even without revocation, and a
 mutant that survived there showed it. `shutdown-all-five` is too short for a commit after a revocation.
 
@@ -116,7 +116,7 @@ With two old disks it loses a committed entry in ten steps.
 
 ## Details: Shutdown records
 
-When its machine [shuts down in order](../docs/cli.md#reboots), an unflagged replica becomes flagged and records the position of
+When its machine [shuts down in order](../docs/deployment.md#reboots), an unflagged replica becomes flagged and records the position of
 its last entry. The record says that the disk has everything that the replica did while unflagged. It stays until the
 recovery ends, and the replica reports it in its messages.
 

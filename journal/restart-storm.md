@@ -1,7 +1,7 @@
 # Restart storm
 
 After all nodes restart, every partition should be writable within 5 s, and no replica should move. The method and the
-current figures are in [docs/soak.md](../docs/soak.md).
+pass conditions are in [the manual](../docs/testing.md#soak-tests).
 
 ## Creating the worst state
 

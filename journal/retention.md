@@ -32,20 +32,20 @@ corrects the field.
 
 ## Details: Retention
 
-Without a retention setting or [compaction](../docs/compaction.md), a partition deletes nothing. With one, the leader checks about once a second, or 4,096 idle replicas per second in turn, and commits
+Without a retention setting or [compaction](../docs/topics.md#compaction), a partition deletes nothing. With one, the leader checks about once a second, or 4,096 idle replicas per second in turn, and commits
 a new start offset. Each replica unlinks the files before that offset after its next durable checkpoint.
 
 Between computing that offset and proposing it, the leader has the controller confirm the settings. So a removed limit deletes
 no later record. Retention pauses while a leader cannot reach a controller leader, and `status` warns of that. Trims still work.
 
 - A batch above the size limit gets a segment of its own, and is kept or deleted whole.
-- Age counts from the append, in [cluster time](../docs/clocks.md). Record timestamps affect only lookups by time, so old timestamps
+- Age counts from the append, in [cluster time](../docs/troubleshooting.md#clocks). Record timestamps affect only lookups by time, so old timestamps
   do not expire a backfill and future ones do not block deletion.
 - A batch whose commit was delayed by about 2 s or more ages from that commit. From cluster version 3 the leader replicates that time at its next check.
   Until then, only a replica that has run since the commit knows it.
 - A node does not store the commit of a partition's last batch at once. If it leads after a restart, that batch's segment can age from then on.
 - After B is lowered, the start offset follows within two checks, even into the middle of a large segment. That
-  segment's disk space is freed once the start offset passes its end, or at once on a [full disk](../docs/disk-faults.md#full-disks).
+  segment's disk space is freed once the start offset passes its end, or at once on a [full disk](../docs/storage.md#full-disks).
 - After D is lowered, an existing segment expires when its newest batch does.
 - A partition's replicated time never decreases. A batch from a node that lacks the cluster time ages from the next command that has it.
 

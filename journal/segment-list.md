@@ -43,7 +43,7 @@ One replicated list holds the segments of a partition, with contiguous offsets. 
 | Trim | Raises the start offset, and drops the segments before it |
 | Rewrite | Builds one file beside adjacent rolled local segments, and then replaces them with it |
 | Upload | Makes the oldest local segment remote, if it is rolled |
-| Summarize, expand | Replaces remote entries with their [index object](../docs/remote-storage.md#how-it-works), or the reverse |
+| Summarize, expand | Replaces remote entries with their [index object](../docs/storage.md#segments), or the reverse |
 
 A file that has left the list is unlinked after the next durable checkpoint. A read that loses its file is repeated with the
 current list. Copies, repairs and placement see only local files; retention counts every segment once.

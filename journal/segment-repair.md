@@ -52,7 +52,7 @@ last goes first, so one that a client waits for overtakes the scrub's findings.
 ## Details: Scrub
 
 Each node reads all its segment files at the rate that takes 12 hours, but between 256 KiB/s and 4 MiB/s. A pass starts 24 hours after the start of
-the previous one, or at its end if that is later. The scrub halves its rate while appends are [delayed](../docs/placement.md#copy-rates). It waits for a minute after a start and then resumes from the file
+the previous one, or at its end if that is later. The scrub halves its rate while appends are [delayed](../docs/control-plane.md#copy-rates). It waits for a minute after a start and then resumes from the file
 `scrub` in `--data-dir`, which it updates after every 240 reads of up to 1 MiB. Deleting that file before a start begins a new pass.
 
 The scrub's reads of under 256 KiB use the page cache. They find damage beneath a cached page only after that page's eviction.

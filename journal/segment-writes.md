@@ -89,7 +89,7 @@ That is at most 5%, and near the noise.
 
 | Resource | Rule |
 | --- | --- |
-| Writes | A partition's appends are written after 1 s or at 256 KiB. Above 12 MiB of unwritten appends times the [buffer scale](../docs/architecture.md#limits-that-follow-the-machine), the oldest go earlier |
+| Writes | A partition's appends are written after 1 s or at 256 KiB. Above 12 MiB of unwritten appends times the [buffer scale](../docs/deployment.md#memory), the oldest go earlier |
 | Writeback | Starts for each complete 256 KiB of a file |
 | Syncs | Only for a checkpoint or catch-up: one per file that grew, and the directory if a file is new |
 | Buffers | References to the committed commands. For tailing readers, up to 1 MiB per file stays for 1 s after it is written. Above 64 MiB times that scale, the oldest go earlier |

@@ -1,6 +1,6 @@
 # The whole-node simulator
 
-Each package had its own seeded tests, but nothing combined faults across packages. [docs/simulation.md](../docs/testing.md)
+Each package had its own seeded tests, but nothing combined faults across packages. [The manual](../docs/testing.md)
 lists the faults, the checks and how often each was reached. This entry has the decisions, the bugs and the mutations.
 
 ## Decisions
@@ -181,7 +181,7 @@ In about a ninth of the runs, the window is reduced and appends arrive faster th
 | `transactions` | In two fifths of the runs, workers that are paused, killed and replaced run pipelines, and some of their requests arrive seconds late. A transaction commits everywhere or nowhere, and only on request. Each input is output once. `read_committed` returns exactly the committed records. Only a successor or a timeout fences a producer, and no transaction hangs. |
 | `time` | No node's cluster time is wrong by more than the offsets plus 10 s. Retention by time finishes, and a wrong clock is detected, while it stays wrong. `durability` fails if a topic that keeps records for an hour loses one. |
 | `convergence` | Within 60 s after the faults stop, the cluster is balanced and every append is acknowledged. It then sends no Raft message, and all damage is repaired, except in deleted batches that reads omit. |
-| `health` | In a fifth of the runs, the cluster then grows to 7 nodes, and one node keeps only one or two peers, or gets 1 to 4 s of delay each way. While that lasts, a drain, a topic creation and repair finish, and no other node is [blamed](../docs/node-health.md). The faulty node must be blamed and repaired only if it shares a partition over a faulty link, or was blamed before. |
+| `health` | In a fifth of the runs, the cluster then grows to 7 nodes, and one node keeps only one or two peers, or gets 1 to 4 s of delay each way. While that lasts, a drain, a topic creation and repair finish, and no other node is [blamed](../docs/troubleshooting.md#unhealthy-nodes). The faulty node must be blamed and repaired only if it shares a partition over a faulty link, or was blamed before. |
 | `shutdown` | In half of the runs with four or more nodes, all machines then shut down in order under load, and one stays down. Every group of four or more voters recovers. A second shutdown restores up to two old disks, and the cluster converges again. |
 | `campaign` | In a quarter of the runs, three of at least 7 nodes are then rebuilt or replaced, each as soon as the previous one has joined. One drain may be canceled, and one node that has returned may be killed, powered off, destroyed, wiped, paused, isolated or stalled. Every rebuild finishes. At each configuration change and every 250 ms, each group has as many voters with a full copy as before. |
 

@@ -110,7 +110,7 @@ cluster assigns all of them, so an operator can reuse a host name and a command 
 
 There are two costs. Membership changes need the controller group, which issues the IDs; appends, reads and elections
 do not. And a reboot erases the marker, so a group whose majority reboots at once needs all of its voters to resume,
-or four of five after an [orderly reboot](../docs/cli.md#reboots).
+or four of five after an [orderly reboot](../docs/deployment.md#reboots).
 
 [raft-rs]: https://github.com/tikv/raft-rs/issues/571
 [etcd-doc]: https://github.com/etcd-io/raft/blob/b34225cd40677e034d91a9f8165968b689afacd8/doc.go

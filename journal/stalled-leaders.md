@@ -76,4 +76,4 @@ stalled fraction of the last 2 s and 15 s in its heartbeats (`churnlog_stalled_r
 | A leader hands over its busiest partitions | Its fraction exceeds 2.5 times a follower's by 5 points over 2 s, or by 1.5 points over 15 s. A stall counts for at most 40 ms. |
 | The successor | Of the best followers, the preferred leader or else the one that leads least. It receives no copy, and its loop is at most half busy. |
 | The preferred leader returns | Its fractions are within 1.5 times the leader's, plus 0.5 points. Meanwhile the cluster counts as balanced. |
-| Nothing moves | A client [without leader hints](../docs/handover.md) has used the partition within 30 to 60 s, the leader is pinned, rebalancing is off, the loop is over 75% busy, or the partition has had four changes beyond one per 15 s. After 256 handovers, a node makes 8 a second. |
+| Nothing moves | A client [without leader hints](../docs/architecture.md#handover) has used the partition within 30 to 60 s, the leader is pinned, rebalancing is off, the loop is over 75% busy, or the partition has had four changes beyond one per 15 s. After 256 handovers, a node makes 8 a second. |

@@ -50,4 +50,4 @@ of the two pauses while 16 of its own reads hang.
 An exit abandons a background read after 10 s. If another operation hangs, the node exits with an error, as in a crash, 30 s after it has stopped serving.
 
 For 10 s after a stall, the node leads only groups that have no better voter, and `churnlog_disk_degraded` is 1. A stall that
-lasts makes the node [`disk-stalled`](../docs/node-health.md), so its replicas are rebuilt after `--dead-node-timeout`.
+lasts makes the node [`disk-stalled`](../docs/troubleshooting.md#unhealthy-nodes), so its replicas are rebuilt after `--dead-node-timeout`.

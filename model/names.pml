@@ -1,4 +1,4 @@
-/* The names that checks.txt uses. docs/model.md defines the properties. */
+/* The names that checks.txt uses. */
 
 /* Rules, which a mutant removes. */
 #define FLAG_IN_ELECTIONS 1
@@ -51,16 +51,27 @@
 #define ACCEPTOR_IS_AT_KNOWN_ADDRESS 48
 
 /* Properties. */
+/* At most one candidacy wins a term. */
 #define ONE_LEADER_PER_TERM 101
+/* A winner has every entry that a leader of an earlier term ever commits. */
 #define LEADER_COMPLETENESS 102
+/* All committed entries are in one log. */
 #define ONE_COMMITTED_LOG 103
+/* The committed log is synced on a majority of each half of the committed configuration. A replica with an old disk counts until it recovers. */
 #define COMMITTED_ON_MAJORITY 104
+/* A late response credits no replica with an entry that it lacks. */
 #define ACCURATE_PROGRESS 105
+/* An empty replica is flagged. */
 #define EMPTY_IS_RECOVERING 106
+/* No read round is confirmed that started after a commit which its leader lacks. */
 #define LINEARIZABLE_READ 107
+/* If all machines lost power now, the members of the committed configuration could elect a leader. */
 #define ELECTABLE 108
+/* After an orderly reboot of five voters and no further fault, any four can elect a leader. */
 #define ELECTABLE_WITHOUT_ONE 109
+/* No handshake succeeds between a drill and the original cluster. */
 #define HISTORIES_ARE_SEPARATE 110
+/* A drill never makes a node of the original cluster exit. */
 #define ORIGINAL_IS_NEVER_REFUSED 111
 
 /* Witnesses: events that a search must be able to reach. */

@@ -1,6 +1,6 @@
 /*
  * A model of one group of internal/core/raft. This file lists the steps, which interleave in every
- * order. docs/model.md describes the abstractions, the properties and the results.
+ * order. names.pml defines the properties, and journal/model-check.md the abstractions.
  */
 
 #include "parameters.pml"

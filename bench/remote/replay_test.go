@@ -1,6 +1,8 @@
 //go:build s3
 
-// Package remote measures remote storage on a real S3 server. docs/remote-storage.md has the commands.
+// Package remote measures remote storage on a real S3 server. With weed in PATH, run:
+//
+//	go test -tags s3 -bench Replay ./bench/remote
 package remote
 
 import (

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures rebuilds and append latency at one append rate and several retained sizes, with and without
-# remote storage on a local S3 server, and prints one row per run last. docs/remote-storage.md has results.
+# remote storage on a local S3 server, and prints one row per run last. journal/remote-storage.md has results.
 #
 # Usage: bench/remote/run.sh [MODE:SIZE...] [-- FLAG...]
 #

@@ -1,8 +1,10 @@
 //go:build linux
 
 // Roofline measures the limits of this machine's disk, loopback and CPU, and derives
-// those of a cluster that runs on it. It prints one name=number line per figure, and
-// docs/benchmark.md defines them.
+// those of a cluster that runs on it. It prints one name=number line per figure. Its
+// limits count two round trips and one fsync for the latency of an append, and five
+// transfers and five or ten writes of 1 KiB for the rate. Disks allow bursts, so compare
+// only runs of equal -duration.
 //
 //	go run ./bench/roofline -directory /var/tmp
 package main

@@ -1,6 +1,6 @@
 // Command churnlog-soak tests a local churnlog cluster for bloat after many membership
 // changes, or for recovery from a restart of all nodes, and prints a JSON report. See
-// docs/soak.md.
+// docs/testing.md.
 //
 // The exit status is 0 if the run passes, 1 if it does not, and 2 for a usage error.
 package main

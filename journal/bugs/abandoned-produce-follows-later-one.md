@@ -1,6 +1,6 @@
 # An abandoned append followed a later one
 
-**Found by.** An independent tester (a model), from a limit that docs/handover.md recorded.
+**Found by.** An independent tester (a model), from a limit that the manual recorded.
 
 **Symptom.** A resumed node forwarded a batch whose client had closed the connection and continued elsewhere.
 

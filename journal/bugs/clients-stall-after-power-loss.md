@@ -1,6 +1,6 @@
 # Clients stall after a power loss or a pause
 
-**Found by.** Recorded in power-loss.md and docs/handover.md.
+**Found by.** Recorded in power-loss.md and the manual.
 
 **Symptom.** Appends wait 15 to 50 s, although new leaders exist within 2 s. One run with 1 s timeouts had a delay of 27 s.
 

@@ -1,6 +1,6 @@
 # An old copy rolled back a sole replica
 
-**Found by** an independent tester (a model) of the recorded limits; `docs/copies.md` had it.
+**Found by** an independent tester (a model) of the recorded limits; the manual had it.
 
 **Symptom.** A copy replaced a stopped node. 100 records disappeared, and the original, which had them, was refused.
 

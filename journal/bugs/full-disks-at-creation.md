@@ -1,6 +1,6 @@
 # A new node had no reserve
 
-**Found by** an independent tester (a model) who reproduced known limits. `docs/disk-faults.md` stated the delay.
+**Found by** an independent tester (a model) who reproduced known limits. The manual stated the delay.
 
 **Symptom and cause.** Disks that filled 0.5 s after `init` lost their controller after 3,300 changes. The first periodic maintenance created the
 reserve.

@@ -1,6 +1,6 @@
 # After `recover apply`, an isolated majority acknowledged appends
 
-**Found by** an independent tester (a model) who reproduced the known bugs. `docs/disaster-recovery.md` had it.
+**Found by** an independent tester (a model) who reproduced the known bugs. The manual had it.
 
 **Symptom.** Two of three replicas were cut off and given up. They acknowledged appends, which were lost.
 

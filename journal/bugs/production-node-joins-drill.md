@@ -1,6 +1,6 @@
 # A drill took over production through one join address (partly open)
 
-**Found by** an independent tester (a model) of the recorded limits; `docs/copies.md` had it.
+**Found by** an independent tester (a model) of the recorded limits; the manual had it.
 
 **Symptom.** Copies of two of three nodes named the third in `--join`. While the originals were down, it joined the copies, and the originals were
 refused.

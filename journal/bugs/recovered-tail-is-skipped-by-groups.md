@@ -8,7 +8,7 @@ The recovery committed and acknowledged the 20, and lowered the group to 120. Ne
 **Cause.** The offset reset and OffsetForLeaderEpoch took the end of the kept log as the cut. Only its committed part is known to equal what consumers have read.
 
 **Fix.** A recovery or a fork stores the first offset and the last leader epoch of such a tail in the group's row. That offset is
-[the cut](../../docs/disaster-recovery.md#the-cut), unless the consumer's epoch proves that it has read the same log.
+[the cut](../../docs/control-plane.md#disaster-recovery), unless the consumer's epoch proves that it has read the same log.
 
 | Rejected by reasoning | Reason |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A removed node accepted a deleted user
 
-**Found by** an independent tester (a model) of the recorded limits; `docs/handover.md` had it.
+**Found by** an independent tester (a model) of the recorded limits; the manual had it.
 
 **Symptom.** A user logged in at a removed node after its deletion, and appended for 6.5 s.
 

@@ -1,6 +1,6 @@
 # Consumer groups skipped new records after a restore or a recovery
 
-**Found by** an independent tester (a model) of the operator's tools. `docs/disaster-recovery.md` had the case of a recovery.
+**Found by** an independent tester (a model) of the operator's tools. The manual had the case of a recovery.
 
 **Symptom.** A group received 5,400 of 6,000 records that were appended after a restore, and 50 of 150 after `recover apply`, with no error.
 

@@ -106,7 +106,7 @@ func TestRunbookBacksUpAndRestores(t *testing.T) {
 	followStep("Take a backup", "echo later | churnlog append ledger")
 	followStep("Run a drill", checkLedger+"echo drill | churnlog append ledger")
 	followStep("Restore one node", "churnlog read ledger | cmp - <(seq 1000; echo later)")
-	s.requireScript(readScript(t, patchingPage, "Rebuild machines"), "HOSTS=host-2")
+	s.requireScript(readScript(t, nodesPage, "Rebuild machines"), "HOSTS=host-2")
 	output, err := s.runScript(s.ctx, s.directory, readScript(t, backupPage, "Restore one node"), variables...)
 	require.Error(t, err)
 	require.Contains(t, output, "the archive of host-2 is not from its member with ID 5")

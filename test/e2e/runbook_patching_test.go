@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	patchingPage    = "runbooks/patching.md"
-	autoscalingPage = "runbooks/autoscaling.md"
-	patchHeading    = "Patch machines and keep their disks"
+	nodesPage    = "runbooks/nodes.md"
+	patchHeading = "Patch machines and keep their disks"
 
 	// shortWait ends a command before --dead-node-timeout can make the cluster healthy.
 	shortWait = "CHURNLOG_TIMEOUT=2m"
@@ -35,7 +34,7 @@ func TestRunbookRestartsAllNodes(t *testing.T) {
 	t.Parallel()
 	s := startRunbookShell(t, 4, nil)
 	expectedReplicaIDs := s.listReplicaIDs()
-	s.requireScript(readScript(t, patchingPage, "Restart all nodes at once"), "HOSTS=host-1 host-2 host-3 host-4")
+	s.requireScript(readScript(t, nodesPage, "Restart all nodes at once"), "HOSTS=host-1 host-2 host-3 host-4")
 	require.Equal(t, expectedReplicaIDs, s.listReplicaIDs())
 	s.finish()
 }
@@ -44,7 +43,7 @@ func TestRunbookRebuildsWithoutSpareNode(t *testing.T) {
 	t.Parallel()
 	s := startRunbookShell(t, 3, nil)
 	s.remoteCommands[upgradeCommand] = (*devcluster.Node).Wipe
-	s.requireScript(readScript(t, patchingPage, patchHeading), "HOSTS=host-1 host-2 host-3")
+	s.requireScript(readScript(t, nodesPage, patchHeading), "HOSTS=host-1 host-2 host-3")
 	require.Equal(t, map[string]identity.NodeID{"host-1": 4, "host-2": 5, "host-3": 6}, s.getNodeIDs())
 	s.finish()
 }
@@ -52,7 +51,7 @@ func TestRunbookRebuildsWithoutSpareNode(t *testing.T) {
 func TestRunbookPatchScriptResumesWithTheHostThatItLeftStopped(t *testing.T) {
 	t.Parallel()
 	s := startRunbookShell(t, 3, nil)
-	patch, succeed := readScript(t, patchingPage, patchHeading), s.remoteCommands[upgradeCommand]
+	patch, succeed := readScript(t, nodesPage, patchHeading), s.remoteCommands[upgradeCommand]
 	s.remoteCommands[upgradeCommand] = func(*devcluster.Node) error { return errors.New("interrupted") }
 	output, _ := s.runScript(s.ctx, s.directory, patch, "HOSTS=host-2")
 	require.Contains(t, output, "interrupted")
@@ -64,10 +63,10 @@ func TestRunbookPatchScriptResumesWithTheHostThatItLeftStopped(t *testing.T) {
 func TestRunbookRemovesTerminatedNodeUnderCopyLimits(t *testing.T) {
 	t.Parallel()
 	s := startRunbookShell(t, 4, nil)
-	limitBlocks := readBlocks(t, autoscalingPage, "Limit the copying")
+	limitBlocks := readBlocks(t, nodesPage, "Limit the copying")
 	s.requireScript(limitBlocks[0])
 	s.Nodes[0].Kill()
-	s.requireScript(readScript(t, autoscalingPage, "Remove a node that was terminated without the hook"), "HOST=host-1")
+	s.requireScript(readScript(t, nodesPage, "Remove a node that was terminated without the hook"), "HOST=host-1")
 	s.requireScript(limitBlocks[1])
 	s.finishWithout("host-1")
 }
@@ -86,15 +85,15 @@ func TestRunbookScriptsRunConcurrentlyAndAreInterrupted(t *testing.T) {
 	// A patch lasts long enough for the other scripts to ask for their turn.
 	s.remoteCommands[upgradeCommand] = func(*devcluster.Node) error { return s.awaitAppends() }
 
-	rebuild, patch := readScript(t, patchingPage, "Rebuild machines"), readScript(t, patchingPage, patchHeading)
+	rebuild, patch := readScript(t, nodesPage, "Rebuild machines"), readScript(t, nodesPage, patchHeading)
 	var scripts sync.WaitGroup
 	for index, job := range []struct{ script, variable string }{
 		{rebuild, "HOSTS=host-1"},
 		{rebuild, "HOSTS=host-2"},
 		{patch, "HOSTS=host-3"},
 		{patch, "HOSTS=host-4"},
-		{readScript(t, autoscalingPage, "Remove a node"), "HOST=host-5"},
-		{"ssh $HOST sudo systemctl start churnlog\n" + readScript(t, autoscalingPage, "Add a node"), "HOST=" + added.Name},
+		{readScript(t, nodesPage, "Remove a node"), "HOST=host-5"},
+		{"ssh $HOST sudo systemctl start churnlog\n" + readScript(t, nodesPage, "Add a node"), "HOST=" + added.Name},
 	} {
 		scripts.Go(func() { s.interruptAndRepeat(rand.New(rand.NewPCG(1, uint64(index))), job.script, job.variable) })
 	}
@@ -163,11 +162,11 @@ func TestRunbookScriptsFinishWhileAnotherNodeIsDown(t *testing.T) {
 	added, err := s.AddNode()
 	require.NoError(t, err)
 	s.Nodes[4].Kill()
-	rebuild := readScript(t, patchingPage, "Rebuild machines")
+	rebuild := readScript(t, nodesPage, "Rebuild machines")
 	s.requireScript(rebuild, "HOSTS=host-1", shortWait)
 	require.Contains(t, s.requireScript(rebuild, "HOSTS=host-1 host-2", shortWait), "host-1 was already erased")
 	require.NoError(t, added.Start())
-	s.requireScript(readScript(t, autoscalingPage, "Add a node"), "HOST="+added.Name, shortWait)
+	s.requireScript(readScript(t, nodesPage, "Add a node"), "HOST="+added.Name, shortWait)
 	require.Greater(t, len(s.getLocalReplicas(added).Replicas), 1)
 
 	// Only a group of 5 keeps its quorum without a second node.
@@ -175,8 +174,8 @@ func TestRunbookScriptsFinishWhileAnotherNodeIsDown(t *testing.T) {
 	s.requireScript("churnlog topic alter events --replicas 5; churnlog status --wait-healthy")
 	s.replicaCount = 5
 	s.Nodes[4].Kill()
-	s.requireScript(readScript(t, patchingPage, patchHeading), "HOSTS=host-3", shortWait)
-	s.requireScript(readScript(t, patchingPage, "Restart all nodes at once"), "HOSTS=host-1 host-2 host-3 host-4 host-6", shortWait)
+	s.requireScript(readScript(t, nodesPage, patchHeading), "HOSTS=host-3", shortWait)
+	s.requireScript(readScript(t, nodesPage, "Restart all nodes at once"), "HOSTS=host-1 host-2 host-3 host-4 host-6", shortWait)
 
 	require.NoError(t, s.Nodes[4].Start())
 	nodeIDs := s.getNodeIDs()
@@ -189,12 +188,12 @@ func TestRunbookScriptsHandleMachinesThatAreNotMembers(t *testing.T) {
 	s := startRunbookShell(t, 3, nil)
 	later, err := s.AddNode()
 	require.NoError(t, err)
-	hook := readScript(t, autoscalingPage, "Remove a node")
+	hook := readScript(t, nodesPage, "Remove a node")
 	_, err = s.runScript(s.ctx, s.directory, hook, "HOST=host-1", "CHURNLOG_ADMIN="+later.AdminAddress, "CHURNLOG_TIMEOUT=100ms")
 	require.Error(t, err, "an unreachable cluster does not show that a machine is absent")
 	s.requireScript(hook, "HOST="+later.Name)
-	s.requireScript(readScript(t, autoscalingPage, "Remove a node that was terminated without the hook"), "HOST="+later.Name)
-	output, err := s.runScript(s.ctx, s.directory, readScript(t, patchingPage, "Rebuild machines"), "HOSTS=host-1 "+later.Name)
+	s.requireScript(readScript(t, nodesPage, "Remove a node that was terminated without the hook"), "HOST="+later.Name)
+	output, err := s.runScript(s.ctx, s.directory, readScript(t, nodesPage, "Rebuild machines"), "HOSTS=host-1 "+later.Name)
 	require.Error(t, err)
 	require.Contains(t, output, "no node "+later.Name)
 

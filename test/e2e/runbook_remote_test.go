@@ -50,7 +50,7 @@ func TestRunbookRemovesANodeAtItsNotice(t *testing.T) {
 	s := startRunbookShell(t, 5, nil)
 	s.uploadArchive()
 	s.partitionCount++
-	script, first := readScript(t, autoscalingPage, noticeHeading), s.listArchiveHosts()[0]
+	script, first := readScript(t, nodesPage, noticeHeading), s.listArchiveHosts()[0]
 	require.NotContains(t, s.requireScript(script, "HOST="+first), "unfinished")
 	s.requireScript(checkArchive)
 

@@ -190,7 +190,7 @@ func (c storedCluster) waitForRemoteBytesAbove(previousBytes int64) (remoteBytes
 	return remoteBytes
 }
 
-// checkRemoteContent completes "Another bucket" of docs/remote-storage.md, because the stored URL is that of the writer.
+// checkRemoteContent completes the move to another bucket of docs/remote-storage.md, because the stored URL is that of the writer.
 func (c storedCluster) checkRemoteContent() {
 	directory := filepath.Join(c.t.TempDir(), storeDirectoryName)
 	require.NoError(c.t, os.Rename(filepath.Join(c.Directory, storeDirectoryName), directory))

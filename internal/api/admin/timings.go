@@ -33,7 +33,8 @@ type Timings struct {
 // Counter names a total in Timings. One that the operating system does not report is absent.
 type Counter string
 
-// The counters. docs/admin-api.md defines them.
+// The counters start with the process, except those of the machine, which cover all its cores
+// since its boot. CopiedBytes are received, and the refill counters cover completed refills.
 const (
 	UserSeconds         Counter = "user_seconds"
 	SystemSeconds       Counter = "system_seconds"

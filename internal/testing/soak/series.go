@@ -3,25 +3,25 @@ package soak
 // maxGrowthPercent is the tolerated growth over the baseline.
 const maxGrowthPercent = 10
 
-// Quantity names a measured value. docs/soak.md defines each.
+// Quantity names a measured value. Those without a comment come from the metrics of the observed nodes.
 type Quantity string
 
 const (
-	clusterMetadataBytes      Quantity = "cluster_metadata_bytes"
-	groupCheckpointBytes      Quantity = "group_checkpoint_bytes"
-	controllerCheckpointBytes Quantity = "controller_checkpoint_bytes"
-	walRetainedBytes          Quantity = "wal_retained_bytes"
+	clusterMetadataBytes      Quantity = "cluster_metadata_bytes"      // the maximum
+	groupCheckpointBytes      Quantity = "group_checkpoint_bytes"      // the maximum metadata_bytes of a replica
+	controllerCheckpointBytes Quantity = "controller_checkpoint_bytes" // the same in the controller group
+	walRetainedBytes          Quantity = "wal_retained_bytes"          // without the index of the load's records
 	raftLogBytes              Quantity = "raft_log_bytes"
-	directoryBytes            Quantity = "directory_bytes"
-	fileCount                 Quantity = "file_count"
-	heapBytes                 Quantity = "heap_bytes"
+	directoryBytes            Quantity = "directory_bytes" // the data directory without segments
+	fileCount                 Quantity = "file_count"      // its files and directories
+	heapBytes                 Quantity = "heap_bytes"      // the least of heapReadingCount readings
 	residentBytes             Quantity = "resident_bytes"
 	goroutineCount            Quantity = "goroutine_count"
 	descriptorCount           Quantity = "descriptor_count"
 	metricSeriesCount         Quantity = "metric_series_count"
-	peerCount                 Quantity = "peer_count"
-	restartMicros             Quantity = "restart_us"
-	restartCPUMicros          Quantity = "restart_cpu_us"
+	peerCount                 Quantity = "peer_count"     // the maximum
+	restartMicros             Quantity = "restart_us"     // the median time until /readyz on a copy of one disk
+	restartCPUMicros          Quantity = "restart_cpu_us" // the CPU time of those starts
 
 	// These two are only compared with each other.
 	totalPeerCount Quantity = "total_peer_count"

@@ -3,7 +3,7 @@
 // and a slow or disruptive recovery after all nodes restart (RunStorm).
 //
 // A run returns an error if it cannot finish, and otherwise a report that lists its
-// failures. It reads /proc, so it needs Linux. See docs/soak.md.
+// failures. It reads /proc, so it needs Linux. See docs/testing.md.
 package soak
 
 import (

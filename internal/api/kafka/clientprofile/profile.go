@@ -1,6 +1,6 @@
 // Package clientprofile identifies Kafka client libraries, and states the behaviors of each that the
 // server must accommodate. Handlers test a behavior, never a library's name. To support another
-// library, add a row to the table in table.go. docs/handover.md describes the effects.
+// library, add a row to the table in table.go. docs/architecture.md describes handovers.
 package clientprofile
 
 // Profile is the behavior of one client library with its default settings. Profiles are immutable.

@@ -1,5 +1,5 @@
 // Package handover holds the state with which a node moves the client of one Kafka connection to other
-// nodes. It performs no I/O and reads no clock. docs/handover.md describes the protocol.
+// nodes. It performs no I/O and reads no clock. docs/architecture.md describes the protocol.
 package handover
 
 import (

@@ -3,7 +3,7 @@
 //
 // A node adds a reading of its wall clock to its reports to the controller leader. The leader's
 // Tally answers with an Agreement, and the node's Clock advances that on the monotonic clock.
-// The package has no timers and sends no messages. docs/clocks.md describes the protocol.
+// The package has no timers and sends no messages. journal/cluster-time.md describes the protocol.
 package clustertime
 
 import (

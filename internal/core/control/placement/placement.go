@@ -3,7 +3,7 @@
 // Its functions are pure and deterministic. They keep no state between calls and
 // read no clock, so a new controller leader continues where the last one stopped.
 // Open moves count as completed, which makes planning again at any time harmless.
-// docs/placement.md describes the rules.
+// docs/control-plane.md describes the rules.
 package placement
 
 import (

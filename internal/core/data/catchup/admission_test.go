@@ -68,7 +68,7 @@ func TestFailingTransferHoldsNoAdmission(t *testing.T) {
 func TestHundredsOfSmallTransfersFinishQuicklyWithinTheMemoryBounds(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, c *testCluster) {
 		const groupCount = 600
-		// The limits of docs/peer-protocol.md in MiB. They must not follow a change of the implementation's constants.
+		// The intended limits in MiB. They must not follow a change of the implementation's constants.
 		const maxInFlightChunks, maxSourceChunks, maxStreamChunks, maxReadingChunks = 128, 32, 4, 5
 		c.receiver.config.MaxBytesPerSecond = 1 << 40
 		for index := range groupCount {

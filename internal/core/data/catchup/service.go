@@ -10,7 +10,7 @@
 // sources, leaders and restarts, and a source keeps no state for a transfer.
 //
 // Every method is called on the event loop, and every callback runs there.
-// docs/peer-protocol.md describes the wire and cursor formats.
+// protocol.go and cursor.go define the wire and cursor formats.
 package catchup
 
 import (

@@ -5,7 +5,7 @@
 // every Monitor, so placement, leadership, the metadata tree and the status use the same State.
 //
 // The package performs no I/O, reads no clock and is not safe for concurrent use. Safety
-// never depends on a State. docs/node-health.md describes the rules.
+// never depends on a State. docs/troubleshooting.md describes the states.
 package health
 
 import "github.com/churnlog/churnlog/internal/base/identity"

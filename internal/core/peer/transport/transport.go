@@ -8,7 +8,7 @@
 // peer is retired or no longer used.
 //
 // Every method is called on the event loop, and every callback runs there. No
-// method calls an Observer before it returns. docs/peer-protocol.md describes
+// method calls an Observer before it returns. docs/formats.md describes
 // the wire format.
 package transport
 

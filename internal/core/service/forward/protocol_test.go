@@ -16,7 +16,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
 
-// The message kinds of docs/peer-protocol.md.
+// The message kinds as released nodes send them.
 const (
 	kindPropose = iota + 1
 	kindRead

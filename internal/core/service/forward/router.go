@@ -11,7 +11,7 @@
 // and no message here affects consensus, so a retired node can still forward.
 //
 // All methods are called on the event loop, where all callbacks run too.
-// docs/peer-protocol.md describes the wire format.
+// protocol.go defines the wire format.
 package forward
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// ReadAdminAddress returns the admin address in the hello of an unencrypted peer connection, which may be empty. See docs/peer-protocol.md.
+// ReadAdminAddress returns the admin address in the hello of an unencrypted peer connection, which may be empty. See docs/formats.md.
 func ReadAdminAddress(input io.Reader) (string, error) {
 	var prefix struct {
 		FrameHeader [12]byte

@@ -9,7 +9,7 @@ import (
 	"github.com/churnlog/churnlog/internal/core/raft"
 )
 
-// The values of docs/peer-protocol.md.
+// The values of the peer protocol; see docs/formats.md.
 const (
 	headerBytes      = 12
 	helloPrefixBytes = 8

@@ -1,22 +1,6 @@
-# Kafka compatibility
+# The test suites of franz-go and librdkafka
 
-[Kafka protocol](kafka.md) lists the APIs. They include [transactions](transactions.md), [compaction](compaction.md), the [consumer protocol](consumer-groups.md#the-consumer-protocol) (KIP-848),
-[same-zone reads](kafka.md#same-zone-reads) (KIP-392), [quotas](quotas.md), [ACLs](security.md#acls), and logins with [client certificates or `OAUTHBEARER`](security.md#certificates-and-tokens-of-users).
-Share groups and streams groups (KIP-932, KIP-1071) do not exist.
-
-## Applications
-
-Each runs while nodes are rebuilt and killed, and its output is checked. A `restricted` user needs [ACLs](security.md#acls) for the prefix of its topics and groups.
-
-| Application | Cluster | Command |
-| --- | --- | --- |
-| Distributed Connect 4.4; Streams 4.4 with a table, a window and a restore | Secured, as a `restricted` user | `make test-clients` |
-| Streams with `exactly_once_v2` | Also with paused and isolated nodes | `make test-clients` |
-| MirrorMaker 2, [from Kafka and back](runbooks/migration.md) | Secured | `make test-connect` |
-| Flink 2.0 with its exactly-once sink | Also with paused and isolated nodes | `make test-flink` |
-| Karapace 6.2, with Avro schemas | Secured, as a `restricted` user | `make test-schema-registry` |
-
-## The clients' own suites
+Our own tests check what we expect of Kafka. The clients' suites check what their authors expect, so each difference from Kafka in them is either fixed or listed here.
 
 These ran on loopback against three nodes, and against three brokers of Kafka 4.4. They are not part of this repository.
 
@@ -35,7 +19,7 @@ All transaction tests pass: franz-go's `TestTxnEtl`, and librdkafka's 0055, 0061
 | 0081: ACLs and SCRAM credentials | The same, and an ACL's user must exist |
 | 0081: AlterConfigs, IncrementalAlterConfigs, DescribeConfigs of groups | Single brokers and consumer groups have no settings to change |
 | 0081: authorized operations, which need a login | An ACL takes no permission from a role, and `ClusterAction` does not exist |
-| One case each of 0194 and 0196 | A [quota](quotas.md) throttles for exactly the excess. These expect longer, as from Kafka's sampling windows |
+| One case each of 0194 and 0196 | A [quota](../docs/quotas.md) throttles for exactly the excess. These expect longer, as from Kafka's sampling windows |
 | One case of 0045, with `group.protocol=consumer` | A regular expression takes effect with the first assignment, and in Kafka with the second |
 
 franz-go ran with `KGO_TEST_RF=3 KGO_TEST_RECORDS=100000`. librdkafka ran with `TEST_KAFKA_VERSION=4.1.0 TESTS=N test-runner -L`, 4 default partitions and Kafka's own tools.
