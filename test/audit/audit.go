@@ -45,6 +45,10 @@ type Config struct {
 	MaxFaultDuration time.Duration
 	// FaultNames, if set, selects the faults.
 	FaultNames []string
+	// ApplicationNames selects keys of client.WorkerCommands, and needs ClientsDirectory.
+	ApplicationNames []string
+	// HasOverload makes the user of the first application overload the cluster in some rounds. It needs HasACLs.
+	HasOverload bool
 	// HasACLs secures the cluster.
 	HasTransactions, HasACLs bool
 	// HasVolumes adds power losses and full disks, and needs root. HasClockSteps needs the output of build-instrumented.
@@ -69,8 +73,9 @@ type Report struct {
 type run struct {
 	Config
 	*recorder
-	testbed   *testbed
-	libraries []client.Library
+	testbed      *testbed
+	libraries    []client.Library
+	applications []*application
 	// isFinalized is set once the cluster has the features of the newest version.
 	isFinalized atomic.Bool
 }
@@ -168,9 +173,13 @@ func (r *run) runWorkloads(ctx context.Context) error {
 		if r.HasConsumerProtocol {
 			r.startMembers(writers)
 		}
-		var err error
+		err := r.startApplications(ctx, writers, readers)
 		if r.HasACLs {
-			err = errors.Join(r.startAccessChecks(ctx, writers), r.startLoginChecks(ctx, writers))
+			err = errors.Join(err, r.startAccessChecks(ctx, writers), r.startLoginChecks(ctx, writers))
+			r.startIsolationChecks(writers)
+		}
+		if r.HasOverload && err == nil {
+			err = r.createFloodTopic(ctx)
 		}
 		if r.HasQuotas {
 			err = errors.Join(err, r.startQuotaChecks(ctx, writers))
@@ -195,7 +204,7 @@ func (r *run) runWorkloads(ctx context.Context) error {
 	}
 	r.logf("stop the writers")
 	writers.stop()
-	if err := r.readFinalState(ctx, pipeline, tails); err != nil {
+	if err := errors.Join(r.scanApplications(ctx), r.readFinalState(ctx, pipeline, tails)); err != nil {
 		return err
 	}
 	if r.HasConsumerProtocol {
@@ -207,6 +216,10 @@ func (r *run) runWorkloads(ctx context.Context) error {
 }
 
 func (r *run) checkHistory() (Report, error) {
+	for _, a := range r.applications {
+		r.history.Deliveries = append(r.history.Deliveries, a.tail)
+		r.counts["application "+a.name+": outputs"] = len(a.tail.Outputs)
+	}
 	violations, omissionCounts := history.Check(&r.history)
 	report := Report{Violations: violations, Counts: r.counts}
 	for reason, count := range omissionCounts {

@@ -25,7 +25,7 @@ type fault struct {
 	// restartsChurned is set if the fault operates the process of the churned node.
 	restartsChurned, losesState bool
 	// isPlanned is set if the manual promises that no client notices the fault.
-	isPlanned, needsVolumes, needsClocks bool
+	isPlanned, needsVolumes, needsClocks, needsApplications, needsOverload bool
 }
 
 // faultClasses starts with churn, which can reserve its node.
@@ -80,6 +80,14 @@ var faultClasses = [][]fault{
 	{
 		{name: "clock-step", inject: (*injection).stepClocks, needsClocks: true},
 		{name: "no-clock-step", inject: func(*injection) error { return nil }, needsClocks: true},
+	},
+	{
+		{name: "kill-workers", inject: (*injection).killWorkers, needsApplications: true},
+		{name: "pause-workers", inject: (*injection).pauseWorkers, needsApplications: true},
+	},
+	{
+		{name: "overload", inject: (*injection).overloadCluster, isPlanned: true, needsApplications: true, needsOverload: true},
+		{name: "no-overload", inject: func(*injection) error { return nil }, isPlanned: true, needsOverload: true},
 	},
 }
 

@@ -72,6 +72,12 @@ func (n *nemesis) runRounds(ctx context.Context) error {
 		if err == nil {
 			err = n.testbed.runCommands(ctx, "status --wait-healthy")
 		}
+		if err == nil {
+			err = n.waitForApplications(ctx, 0)
+		}
+		if err == nil && n.HasOverload {
+			err = n.waitForEndOfOverload(ctx)
+		}
 		if err == nil && n.HasClockSteps {
 			err = n.checkClockWarnings(ctx)
 		}
@@ -108,6 +114,7 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	for index, class := range faultClasses {
 		class = slices.DeleteFunc(slices.Clone(class), func(f fault) bool {
 			return isPlanned && !f.isPlanned || f.needsVolumes && !n.HasVolumes || f.needsClocks && !n.HasClockSteps ||
+				f.needsApplications && len(n.applications) == 0 || f.needsOverload && !n.HasOverload ||
 				f.losesState && losesState || n.FaultNames != nil && !slices.Contains(n.FaultNames, f.name)
 		})
 		if len(class) == 0 {

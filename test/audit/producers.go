@@ -36,7 +36,7 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 	if options.Brokers == nil {
 		options.Endpoint = r.testbed.endpoint
 	}
-	options.Compression, options.PartitionCount = chooseOne(compressions), int(getPartitionCount(options.Topic))
+	options.Compression, options.PartitionCount = cmp.Or(options.Compression, chooseOne(compressions)), int(getPartitionCount(options.Topic))
 	options.Zone = r.chooseZone()
 	options.UsesConsumerProtocol = r.HasConsumerProtocol && options.Group != "" && library != client.Library(client.Franz{IsOld: true}) && rand.IntN(3) != 0
 	ctx, cancel := newTimeoutContext()

@@ -115,7 +115,11 @@ func (r *recorder) newRecord(partition history.Partition) (client.Record, histor
 	id := r.newWriteID()
 	record := buildRecord(id)
 	record.Topic, record.Partition = partition.Topic, partition.Index
-	return record, history.Append{Partition: partition, ID: id, Key: record.Key, IsTombstone: record.Value == "", Timestamp: record.Timestamp}
+	event := history.Append{Partition: partition, ID: id, Key: record.Key, IsTombstone: record.Value == "", Timestamp: record.Timestamp}
+	if isFloodTopic(record.Topic) {
+		record.Value, event.IsTombstone, event.Bytes = getFloodValue(id), false, floodValueBytes+maxBatchOverheadBytes
+	}
+	return record, event
 }
 
 // buildRecord derives the whole content from id, so that a reader can check every byte.
@@ -139,6 +143,9 @@ func identifyRecord(actual client.Record) history.Record {
 	id, _ := strconv.ParseInt(actual.Header, 10, 64) // the comparison fails for a wrong ID
 	expected := buildRecord(id)
 	expected.Topic, expected.Partition, expected.Offset = actual.Topic, actual.Partition, actual.Offset
+	if isFloodTopic(actual.Topic) {
+		expected.Value = getFloodValue(id)
+	}
 	if actual != expected {
 		id = 0
 	}

@@ -63,6 +63,9 @@ func getPartitionCount(topicName string) int32 {
 	if topicName == wideTopic {
 		return widePartitionCount
 	}
+	if isFloodTopic(topicName) {
+		return floodPartitionCount
+	}
 	return 3
 }
 

@@ -77,6 +77,7 @@ func Check(h *History) (violations Violations, omissionCounts map[string]int) {
 	c.checkOffsets()
 	c.checkTimeLookups()
 	c.checkPipeline()
+	c.checkDeliveries()
 	c.checkAccesses()
 	c.checkLogins()
 	c.checkTransfers()

@@ -186,6 +186,8 @@ type History struct {
 	Logins       []Login
 	Transfers    []Transfer
 	Ownerships   []Ownership
+	Inputs       []Input
+	Deliveries   []Delivery
 	// Connected has the periods in which every node ran and reached all others.
 	Connected []Interval
 	// PipelineInput, if set, is the topic all of whose records the pipeline has processed.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/churnlog/churnlog/test/audit"
+	"github.com/churnlog/churnlog/test/audit/client"
 )
 
 const minNodeCount = 5
@@ -42,6 +44,9 @@ func parseFlags() (config audit.Config, err error) {
 	pflag.BoolVar(&config.HasConsumerProtocol, "consumer-protocol", false, "use KIP-848 in groups, and check the owners of partitions")
 	pflag.BoolVar(&config.HasQuotas, "quotas", false, "add throttled clients, and change quotas; needs --acls")
 	pflag.BoolVar(&config.HasPasswordChanges, "passwords", false, "change a password through Kafka's API; needs --acls")
+	applicationNames := slices.Sorted(maps.Keys(client.WorkerCommands))
+	pflag.StringSliceVar(&config.ApplicationNames, "applications", nil, "exactly-once workers, which are killed and paused: any of "+strings.Join(applicationNames, ", "))
+	pflag.BoolVar(&config.HasOverload, "overload", false, "make the user of the first application overload the cluster; needs --acls")
 	pflag.BoolVar(&config.HasOnlyPlannedChanges, "planned", false, "inject only planned changes, beside a producer without idempotence")
 	pflag.Parse()
 	if config.ReplicaCount < 3 || config.NodeCount < config.ReplicaCount+2 || config.MaxFaultDuration < time.Second {
@@ -53,6 +58,14 @@ func parseFlags() (config audit.Config, err error) {
 	}
 	if (config.HasQuotas || config.HasPasswordChanges) && !config.HasACLs {
 		return config, errors.New("--quotas and --passwords need --acls")
+	}
+	if config.HasOverload && (!config.HasACLs || len(config.ApplicationNames) < 2 || config.PreviousBinaryPath != "") {
+		return config, errors.New("--overload needs --acls and at least two --applications, and cannot be combined with --previous-binary")
+	}
+	for _, name := range config.ApplicationNames {
+		if !slices.Contains(applicationNames, name) || config.ClientsDirectory == "" {
+			return config, fmt.Errorf("--applications needs --clients and names among %v, actual %q", applicationNames, name)
+		}
 	}
 	for _, name := range config.FaultNames {
 		if !slices.Contains(audit.ListFaultNames(), name) {

@@ -74,7 +74,7 @@ class Session:
             return
         protocol = {"group.protocol": "consumer"} if uses_consumer_protocol == "true" else {"session.timeout.ms": 10000}
         self.consumer = Consumer(connection | protocol | {
-            "group.id": group or "unused",
+            "group.id": group or f"{user}-unused",  # librdkafka looks up its coordinator, which needs an ACL
             "auto.offset.reset": "earliest",
             "enable.auto.commit": False,
             "client.rack": zone,

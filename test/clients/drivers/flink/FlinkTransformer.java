@@ -3,6 +3,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Properties;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -18,7 +19,7 @@ import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
-/** The driver of Flink's exactly-once sink, which has only the action transform. It resumes from its last checkpoint. */
+/** The driver of Flink's exactly-once sink, which has only the action transform. It resumes from its last checkpoint, and logs in only with SCRAM. */
 public final class FlinkTransformer {
   private static final String BROKERS = System.getenv("BROKERS");
   private static final String TOPIC = System.getenv("TOPIC");
@@ -49,6 +50,19 @@ public final class FlinkTransformer {
     }
   }
 
+  private static Properties getSecuritySettings() {
+    var settings = new Properties();
+    if (System.getenv("SASL_MECHANISM") != null) {
+      settings.put("security.protocol", "SASL_SSL");
+      settings.put("ssl.truststore.type", "PEM");
+      settings.put("ssl.truststore.location", System.getenv("CA_FILE"));
+      settings.put("sasl.mechanism", System.getenv("SASL_MECHANISM"));
+      settings.put("sasl.jaas.config", "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
+          .formatted(System.getenv("SASL_USER"), System.getenv("SASL_PASSWORD")));
+    }
+    return settings;
+  }
+
   public static void main(String[] arguments) throws Exception {
     var directory = Files.createDirectories(Path.of(System.getenv("STATE_DIRECTORY"), arguments[1]));
     var settings = new Configuration();
@@ -61,10 +75,11 @@ public final class FlinkTransformer {
     settings.setString("execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION");
     findLastCheckpoint(directory).ifPresent(path -> settings.setString("execution.state-recovery.path", path.toUri().toString()));
     var source = KafkaSource.<Tuple2<byte[], byte[]>>builder()
+        .setProperties(getSecuritySettings()).setProperty("isolation.level", "read_committed")
         .setBootstrapServers(BROKERS).setTopics(TOPIC).setGroupId(TOPIC).setDeserializer(new Decoder()).build();
     var sink = KafkaSink.<Tuple2<byte[], byte[]>>builder()
         .setBootstrapServers(BROKERS).setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE).setTransactionalIdPrefix(arguments[1])
-        .setRecordSerializer(new Encoder()).build();
+        .setKafkaProducerConfig(getSecuritySettings()).setRecordSerializer(new Encoder()).build();
     var environment = StreamExecutionEnvironment.createLocalEnvironment(settings);
     environment.fromSource(source, WatermarkStrategy.noWatermarks(), "input").uid("input").sinkTo(sink).uid("output");
     environment.execute();
