@@ -1,11 +1,10 @@
 #!/bin/sh
-# Measures the rates of saturated nodes, one distant leader, and the latency of 10,000 busy
-# partitions beside 400, in about 90 s on 32 cores. It needs jq, and prints one line per run.
+# Measures the rates of saturated nodes and of one distant leader, in about 60 s on 32 cores. It prints one line per run.
 #
 # Usage: bench/node/targets.sh [CHURNLOG]
 #
 # CHURNLOG is the binary of the nodes, such as that of an earlier release. The clients are always of this tree.
-# BASE_PORT is the first port, and CLIENT the --client of the latency runs.
+# BASE_PORT is the first port.
 set -eu
 
 repository=$(CDPATH='' cd -- "$(dirname -- "$0")/../.." && pwd)
@@ -28,23 +27,7 @@ measure_saturation() {
 		table == 2 { printf "%s %s: MB/s=%s batches/s=%s p50_ms=%s p99_ms=%s replay_MB/s=%s cores=%s\n", label, $1, $8, $7, $2, $3, $4, cores[$1] }'
 }
 
-# Usage: measure_latency PARTITION_COUNT
-measure_latency() (
-	pipe=$(mktemp -u)
-	mkfifo "$pipe"
-	"$server" dev --nodes 3 --base-port "$base_port" >"$pipe" &
-	trap 'kill $!; wait; rm "$pipe"' EXIT
-	exec 3<"$pipe"
-	read -r _ <&3 # its first output follows the start of all nodes
-	report=$("$repository/bin/churnlog" bench --brokers "127.0.0.1:$base_port" --partitions "$1" --replicas 3 --rate 40000 \
-		--client "${CLIENT:-default}" --warm-up 5s --duration 10s --json)
-	printf '%s' "$report" | jq -r --arg partitions "$1" '"\($partitions) partitions: p50_ms=\(.append_latency.p50_us / 1000)" +
-		" p99_ms=\(.append_latency.p99_us / 1000) p999_ms=\(.append_latency.p999_us / 1000) reader_p99_ms=\(.append_to_reader_latency.p99_us / 1000)"'
-)
-
 measure_saturation "1 node" --workloads requests,batches,bytes,hot --warm-up 500ms
 measure_saturation "3 nodes" --nodes 3 --tls --workloads bytes
 measure_saturation "3 nodes, disk" --nodes 3 --tls --workloads bytes --dir "$TMPDIR" --duration 4s
 measure_saturation "30 ms" --nodes 3 --tls --workloads bytes --round-trip 30ms --partitions 1 --connections 96 --duration 4s --partition-fetch-bytes 50000000
-measure_latency 400
-measure_latency 10000
