@@ -14,7 +14,38 @@ import (
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
 	"github.com/churnlog/churnlog/internal/core/raft"
+	"github.com/churnlog/churnlog/internal/core/storage/recordbatch/recordbatchtest"
 )
+
+func TestBusyNodeSpreadsItsMaintenanceOverTheInterval(t *testing.T) {
+	t.Parallel()
+	const groupCount, passCount, window = 1200, 3, 100 * time.Millisecond
+	cluster := coretest.NewCluster(t, coretest.Config{Seed: 1, NodeCount: 1})
+	node := cluster.Nodes[0]
+	topic := cluster.CreateTopic("events", groupCount, metadata.TopicSettings{ReplicaCount: 1})
+	batch := recordbatchtest.EncodeValues("value")
+	runBusyWindow := func() (visitCount uint64) {
+		var proposals []*replica.Proposal
+		for _, groupID := range topic.Groups[:200] {
+			proposals = append(proposals, cluster.NewAppend(groupID, batch))
+		}
+		previousCount := node.Host.GetStats().MaintenanceVisitCount
+		node.Loop.Post(func() { node.Host.Propose(proposals, coretest.RequestTimeout, func() {}) })
+		cluster.Simulator.RunFor(window)
+		return node.Host.GetStats().MaintenanceVisitCount - previousCount
+	}
+	for range 2 * time.Second / window {
+		runBusyWindow()
+	}
+
+	var totalCount uint64
+	for range passCount * time.Second / window {
+		visitCount := runBusyWindow()
+		require.Less(t, visitCount, uint64(groupCount/4), "visits within %v", window)
+		totalCount += visitCount
+	}
+	require.Equal(t, uint64(passCount*node.Host.GetStats().ReplicaCount), totalCount, "each pass visits every replica")
+}
 
 func TestNoTaskVisitsAllReplicasOfADenseNode(t *testing.T) {
 	t.Parallel()

@@ -18,6 +18,8 @@ const (
 	maxIdleStride     = 16
 	// From minBusyEntryCount applied entries per pass, the next append of a partition announces its commit index.
 	minBusyEntryCount = 1000
+	// busyPassTime is how long a pass over thousands of replicas lasts on such a node.
+	busyPassTime = maintenanceInterval * 3 / 5
 )
 
 // maintenancePasses is the state of the periodic visits of all replicas.
@@ -46,12 +48,15 @@ func (h *Host) runMaintenance() {
 	}
 	h.maintenance.count, h.maintenance.isRunning = h.maintenance.count+1, true
 	stride := uint64(min(1+len(h.sortedReplicas)/maxIdleVisitCount, maxIdleStride))
+	var spreadTime time.Duration
 	if h.declinesLeadership() || h.config.Store.GetDiskLevel() != storage.DiskNormal || h.config.Health.GetLocalState() != health.Healthy {
 		stride = 1 // idle leaders must yield too
+	} else if h.maintenance.isBusy() {
+		spreadTime = busyPassTime
 	}
 	now, agreedTime := h.config.Loop.Now(), h.config.GetAgreedTime()
 	var busyPartitions []stall.Partition
-	h.scanReplicas(0, func(r *replica) {
+	h.scanReplicas(spreadTime, func(r *replica) {
 		if r.idlePassCount >= minIdlePassCount && (uint64(r.assignment.GroupID)+h.maintenance.count)%stride != 0 {
 			return
 		}
@@ -60,7 +65,7 @@ func (h *Host) runMaintenance() {
 		}
 	}, func() {
 		h.maintenance.isRunning = false
-		h.stalls.RecordActivity(h.stats.AppliedEntryCount, busyPartitions, now)
+		h.stalls.RecordActivity(h.stats.AppliedEntryCount, busyPartitions, h.config.Loop.Now())
 		h.releaseDamagedWAL()
 		h.iteration.Schedule()
 	})

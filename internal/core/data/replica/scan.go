@@ -15,6 +15,9 @@ const MaxScanStepCount = 512
 // scanStepDelay lets the loop read its sockets between two steps.
 const scanStepDelay = time.Millisecond
 
+// minSpreadStepCount is the number of replicas that one task of a spread scan visits while the loop is on time.
+const minSpreadStepCount = 64
+
 // Standing is the part of a Status that a scan of all replicas needs. It costs a fraction of the whole.
 type Standing struct {
 	GroupID                 identity.GroupID
@@ -43,18 +46,39 @@ func (h *Host) VisitInSteps(groupIDs []identity.GroupID, visit func(identity.Gro
 	h.config.Loop.PostAfter(scanStepDelay, func() { h.VisitInSteps(groupIDs[MaxScanStepCount:], visit, done) })
 }
 
-func (h *Host) scanReplicas(firstID identity.GroupID, visit func(*replica), done func()) {
+// scanReplicas is ScanStandings for replicas. If it needs several steps, it spreads smaller ones over spreadTime, unless that is 0.
+// Steps at full speed take most of the loop's time, so the appends of a busy node would queue during the whole scan.
+func (h *Host) scanReplicas(spreadTime time.Duration, visit func(*replica), done func()) {
+	replicaCount, stepDelay := len(h.sortedReplicas), scanStepDelay
+	isSpread := spreadTime > 0 && replicaCount > MaxScanStepCount
+	if isSpread {
+		stepDelay = max(spreadTime*minSpreadStepCount/time.Duration(replicaCount), scanStepDelay)
+	}
+	previousStepAt := h.config.Loop.Now()
+	var runStep func(firstID identity.GroupID)
+	runStep = func(firstID identity.GroupID) {
+		stepCount := MaxScanStepCount
+		if now := h.config.Loop.Now(); isSpread {
+			dueCount := int(float64(replicaCount) * float64(now.Sub(previousStepAt)) / float64(spreadTime))
+			stepCount, previousStepAt = min(max(dueCount, minSpreadStepCount), MaxScanStepCount), now
+		}
+		remaining := h.listReplicasFrom(firstID)
+		for _, r := range remaining[:min(len(remaining), stepCount)] {
+			visit(r)
+		}
+		if len(remaining) <= stepCount {
+			done()
+			return
+		}
+		nextID := remaining[stepCount].assignment.GroupID
+		h.config.Loop.PostAfter(stepDelay, func() { runStep(nextID) })
+	}
+	runStep(0)
+}
+
+func (h *Host) listReplicasFrom(firstID identity.GroupID) []*replica {
 	index, _ := slices.BinarySearchFunc(h.sortedReplicas, firstID, func(r *replica, id identity.GroupID) int {
 		return cmp.Compare(r.assignment.GroupID, id)
 	})
-	remaining := h.sortedReplicas[index:]
-	for _, r := range remaining[:min(len(remaining), MaxScanStepCount)] {
-		visit(r)
-	}
-	if len(remaining) <= MaxScanStepCount {
-		done()
-		return
-	}
-	nextID := remaining[MaxScanStepCount].assignment.GroupID
-	h.config.Loop.PostAfter(scanStepDelay, func() { h.scanReplicas(nextID, visit, done) })
+	return h.sortedReplicas[index:]
 }
