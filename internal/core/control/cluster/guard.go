@@ -19,8 +19,8 @@ func newGuard(a *Agent) *lineage.Guard {
 		JoinAddresses: config.JoinAddresses,
 		HasContact:    func() bool { return a.watcher.hasContact() },
 		LacksSoleData: a.sole.lacksSoleData,
-		Commit: func(operation metadata.CommitLineage, done func()) {
-			a.Submit(controller.Request{CommitLineage: &operation}, func(*metadata.View, error) { done() })
+		Commit: func(operation metadata.CommitLineage, done func(error)) {
+			a.Submit(controller.Request{CommitLineage: &operation}, func(_ *metadata.View, err error) { done(err) })
 		},
 		OnAddressesTrusted: func() {
 			a.soft.version.Add(1) // GetAddresses depends on the guard

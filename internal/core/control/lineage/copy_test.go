@@ -1,11 +1,13 @@
 package lineage_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/core/coretest"
 	"github.com/churnlog/churnlog/internal/core/storage"
 )
@@ -212,5 +214,30 @@ func TestOriginalWithOutdatedLineagesYieldsToItsRecoveredCopy(t *testing.T) {
 		f.reboot(f.Nodes[1])
 		original.Start()
 		f.awaitRefusal("was already running at "+duplicate.GetPeerAddress(), original)
+	})
+}
+
+// The copy hears the controller's heartbeats through its one peer, and sends each commit to itself, the leader's node.
+func TestCopyWithARankYieldsToAnOriginalThatLeadsTheController(t *testing.T) {
+	runWithFixture(t, 3, func(t *testing.T, f *fixture) {
+		original := f.WaitForLeader(identity.ControllerGroupID)
+		peer := f.Nodes[(slices.Index(f.Nodes, original)+1)%3]
+		duplicate := f.addCopy(original)
+		f.Fabric.Isolate(duplicate.HostName)
+		duplicate.Start()
+		duplicate.Store.UpdateIdentity(func(stored *storage.Identity) { stored.Lineage.IsPending, stored.Lineage.Rank = false, 1000 }, func() {})
+		f.WaitUntil("the rank is stored", func() bool { return duplicate.Store.GetIdentity().Lineage.Rank != 0 })
+		duplicate.Kill()
+		f.Fabric.Heal()
+
+		peer.Kill()
+		f.Fabric.Partition([]string{original.HostName}, []string{peer.HostName})
+		startNodes(peer, duplicate)
+		f.WaitUntil("the copy has contact", func() bool { return duplicate.Agent.GetStats().HasControllerContact })
+		f.Fabric.Heal()
+		require.Equal(t, original, f.FindLeader(identity.ControllerGroupID))
+
+		f.awaitRefusal("already running", duplicate)
+		f.WaitUntilHealthy()
 	})
 }

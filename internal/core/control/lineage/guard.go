@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/churnlog/churnlog/internal/base/errcode"
 	"github.com/churnlog/churnlog/internal/base/identity"
 	"github.com/churnlog/churnlog/internal/base/sched"
 	"github.com/churnlog/churnlog/internal/base/version"
@@ -47,8 +48,8 @@ type Config struct {
 	HasContact func() bool
 	// LacksSoleData reports whether the disk lacks commits that no other node has.
 	LacksSoleData func() bool
-	// Commit sends operation to the controller, and calls done whatever the outcome.
-	Commit func(operation metadata.CommitLineage, done func())
+	// Commit sends operation to the controller, and calls done with the outcome.
+	Commit func(operation metadata.CommitLineage, done func(error))
 	// OnAddressesTrusted is called when TrustsViewAddresses becomes true.
 	OnAddressesTrusted func()
 	// OnRefused must stop the node at once. OnFailure follows when the refusal is durable.
@@ -191,10 +192,20 @@ func (g *Guard) Advance() {
 			g.Advance()
 		})
 	case needsCommit:
-		g.isAdvancing, g.commitDeadline = true, g.config.Loop.Now().Add(commitTimeout)
-		g.config.Commit(metadata.CommitLineage{NodeID: node.ID, LineageID: g.id, PreviousID: node.GetLineageID()},
-			func() { g.isAdvancing = false })
+		g.commitLineage(node)
 	}
+}
+
+// commitLineage leaves commitDeadline unchanged by a request that had no effect. While the rival leads the
+// controller, every request is addressed to this process, and retries would postpone the deadline forever.
+func (g *Guard) commitLineage(node metadata.Node) {
+	previousDeadline := g.commitDeadline
+	g.isAdvancing, g.commitDeadline = true, g.config.Loop.Now().Add(commitTimeout)
+	g.config.Commit(metadata.CommitLineage{NodeID: node.ID, LineageID: g.id, PreviousID: node.GetLineageID()}, func(err error) {
+		if g.isAdvancing = false; errors.Is(err, errcode.ErrNotLeader) || errors.Is(err, errcode.ErrUnavailable) {
+			g.commitDeadline = previousDeadline
+		}
+	})
 }
 
 // DescribeLineage implements transport.Guard.
