@@ -52,8 +52,8 @@ are reused. The lost nodes can never return, except with an empty data directory
 that have a quorum lose nothing. This cannot be undone: run "churnlog recover plan" first.
 
 Never run it because of a network partition. The nodes on the other side would be declared
-lost, with everything that they have acknowledged since. If lost nodes that are a majority of a
-group do not even refuse connections, the command therefore needs --lost-nodes-are-off.
+lost, with everything that they have acknowledged since. If a lost node does not even refuse
+connections, or has no known address, the command therefore needs --lost-nodes-are-off.
 
 The command returns when every group has a leader. Repeat it after an interruption. The
 cluster then rebuilds its replicas by itself.`,

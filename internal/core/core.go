@@ -343,6 +343,8 @@ func (c *Core) Start() error {
 		Host:      c.Host,
 		Agent:     c.Agent,
 		Logger:    environment.Logger,
+
+		JoinAddresses: config.JoinAddresses,
 	})
 	c.Groups = coordinator.NewService(coordinator.Config{
 		Scheduler: environment.Scheduler,

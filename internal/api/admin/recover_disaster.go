@@ -25,7 +25,7 @@ type RecoveryPlan struct {
 	SurvivingNodes []NodeSelector `json:"surviving_nodes"`
 	// LostNodes are the absent nodes that the recovery excludes for good.
 	LostNodes []NodeSelector `json:"lost_nodes"`
-	// SilentNodes are the LostNodes that may still run and form a quorum.
+	// SilentNodes are the LostNodes that are not known to have stopped.
 	SilentNodes []NodeSelector `json:"silent_nodes"`
 	// Groups cannot elect a leader without LostNodes.
 	Groups []GroupRecovery `json:"groups"`

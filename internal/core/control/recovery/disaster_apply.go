@@ -29,6 +29,7 @@ type disasterRun struct {
 	acceptedNodeIDs []identity.NodeID
 	// lostNodeIDs are the accepted nodes that some plan of this run has listed.
 	lostNodeIDs     []identity.NodeID
+	search          *processSearch
 	deadline        time.Time
 	areLostNodesOff bool
 	isAbandoned     func() bool
@@ -47,8 +48,9 @@ func (s *Service) ApplyDisaster(acceptedNodeIDs []identity.NodeID, done func(err
 func (s *Service) ApplyDisasterForClient(acceptedNodeIDs []identity.NodeID, areLostNodesOff bool, isAbandoned func() bool, done func(error)) {
 	run := &disasterRun{
 		Service: s, acceptedNodeIDs: acceptedNodeIDs, areLostNodesOff: areLostNodesOff, isAbandoned: isAbandoned, done: done,
+		search: newProcessSearch(s.config.Transport),
 	}
-	s.planDisasterAfterLinks(func(result *survey, plan DisasterPlan, err error) {
+	s.planDisasterAfterLinks(run.search, func(result *survey, plan DisasterPlan, err error) {
 		run.deadline = s.config.Loop.Now().Add(applyTimeout)
 		run.runStep(result, plan, err)
 	})
@@ -63,7 +65,7 @@ func (r *disasterRun) runStep(result *survey, plan DisasterPlan, err error) {
 		err = r.updateLostNodes(result, plan)
 	}
 	if err == nil && !r.areLostNodesOff {
-		err = plan.checkNoSilentQuorum()
+		err = plan.checkNoSilentNodes()
 	}
 	if err != nil {
 		r.finishStep(err)
@@ -97,7 +99,7 @@ func (r *disasterRun) finishStep(err error) {
 		r.done(err)
 		return
 	}
-	r.config.Loop.PostAfter(stepInterval, func() { r.planDisaster(r.runStep) })
+	r.config.Loop.PostAfter(stepInterval, func() { r.planDisaster(r.search, r.runStep) })
 }
 
 // updateLostNodes leaves in r.lostNodeIDs the absent nodes that the view does not exclude yet.

@@ -35,7 +35,7 @@ type DisasterPlan struct {
 	// SurvivingNodeIDs have answered. LostNodeIDs have not, and must never return. Other
 	// absent nodes are in neither list. Both are sorted.
 	SurvivingNodeIDs, LostNodeIDs []identity.NodeID
-	// SilentNodeIDs are the lost nodes that may still run and form a quorum. They are sorted.
+	// SilentNodeIDs are the lost nodes that are not known to have stopped. They are sorted.
 	SilentNodeIDs []identity.NodeID
 	// Groups cannot elect a leader. They are sorted by ID, so the controller group is first.
 	Groups []GroupRecovery
@@ -58,23 +58,24 @@ type GroupRecovery struct {
 
 // PlanDisaster surveys all nodes and changes nothing.
 func (s *Service) PlanDisaster(done func(DisasterPlan, error)) {
-	s.planDisasterAfterLinks(func(_ *survey, plan DisasterPlan, err error) { done(plan, err) })
+	s.planDisasterAfterLinks(newProcessSearch(s.config.Transport), func(_ *survey, plan DisasterPlan, err error) { done(plan, err) })
 }
 
 // planDisasterAfterLinks calls no node lost until it has had linkTimeout to find this one. A call to a running node
 // fails at once if its address is unknown, as after a fork, or has changed.
-func (s *Service) planDisasterAfterLinks(done func(*survey, DisasterPlan, error)) {
+func (s *Service) planDisasterAfterLinks(search *processSearch, done func(*survey, DisasterPlan, error)) {
 	deadline := s.config.Loop.Now().Add(linkTimeout)
-	s.planDisaster(func(result *survey, plan DisasterPlan, err error) {
+	search.start(s.config.JoinAddresses)
+	s.planDisaster(search, func(result *survey, plan DisasterPlan, err error) {
 		if err != nil || len(plan.LostNodeIDs) == 0 {
 			done(result, plan, err)
 			return
 		}
-		s.config.Loop.PostAfter(max(0, deadline.Sub(s.config.Loop.Now())), func() { s.planDisaster(done) })
+		s.config.Loop.PostAfter(max(0, deadline.Sub(s.config.Loop.Now())), func() { s.planDisaster(search, done) })
 	})
 }
 
-func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
+func (s *Service) planDisaster(search *processSearch, done func(*survey, DisasterPlan, error)) {
 	terms := s.captureLeaderTerms()
 	s.surveyNodes(func(result *survey, err error) {
 		if err == nil {
@@ -84,7 +85,8 @@ func (s *Service) planDisaster(done func(*survey, DisasterPlan, error)) {
 			done(nil, DisasterPlan{}, err)
 			return
 		}
-		done(result, result.buildDisasterPlan(terms), nil)
+		plan := result.buildDisasterPlan(terms)
+		done(result, plan, search.checkNoLostNodeRuns(plan))
 	})
 }
 
@@ -129,7 +131,7 @@ func (s *survey) buildDisasterPlan(terms leaderTerms) DisasterPlan {
 			plan.LostNodeIDs = append(plan.LostNodeIDs, node.ID)
 		}
 	}
-	plan.SilentNodeIDs = s.listSilentQuorumNodes(plan.LostNodeIDs)
+	plan.SilentNodeIDs = s.listSilentNodes(plan.LostNodeIDs)
 	return plan
 }
 

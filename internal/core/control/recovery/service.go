@@ -45,6 +45,8 @@ type Config struct {
 	Host      *replica.Host
 	Agent     *cluster.Agent
 	Logger    *slog.Logger
+
+	JoinAddresses []string
 }
 
 // Service coordinates recoveries and takes part in those of other nodes.
