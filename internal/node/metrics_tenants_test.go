@@ -1,8 +1,6 @@
 package node_test
 
 import (
-	"io"
-	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,17 +24,10 @@ func TestMetricsNameTopicsUsersAndLaggingGroups(t *testing.T) {
 	require.NoError(t, n.NewClient().ChangeQuotas(ctx, admin.Quota{QuotaEntity: admin.QuotaEntity{IsDefaultUser: true}, ProducerByteRate: new(int64(10))}))
 	appendRecord(t, n)
 
-	response, err := http.Get("http://" + n.AdminListenAddress + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	for _, expectedLine := range []string{
+	waitForMetrics(t, n,
 		`churnlog_topic_bytes_total\{api="produce",topic="events"\} [1-9]`,
 		`churnlog_user_bytes_total\{api="produce",user=""\} [1-9]`,
 		`churnlog_user_throttled_seconds_total\{cause="quota",user=""\} [1-9]`,
 		`churnlog_consumer_group_lag_records\{group="a \\"group\\""\} 2$`,
-	} {
-		require.Regexp(t, "(?m)^"+expectedLine, string(body))
-	}
+	)
 }

@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/churnlog/churnlog/internal/base/stage"
 	"github.com/churnlog/churnlog/internal/node"
 	"github.com/churnlog/churnlog/internal/node/nodetest"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -101,21 +103,32 @@ func TestOccupiedPortFailsAndReleasesAllResources(t *testing.T) {
 	}
 }
 
+// waitForMetrics returns the first page that has a line for each of patterns. A node counts a request after it has sent the response.
+func waitForMetrics(t *testing.T, n *nodetest.Node, patterns ...string) (page string) {
+	t.Helper()
+	require.NoError(t, poll.WaitUntil(nodetest.NewContext(t), func() error {
+		response, err := http.Get("http://" + n.AdminListenAddress + "/metrics")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		page = string(body)
+		for _, pattern := range patterns {
+			if !regexp.MustCompile("(?m)^" + pattern).MatchString(page) {
+				return fmt.Errorf("no line matches %s in:\n%s", pattern, page)
+			}
+		}
+		return nil
+	}))
+	return page
+}
+
 func TestMetricsAreWellFormedAndCountWork(t *testing.T) {
 	n := nodetest.StartCluster(t, 1)[0]
 	createTopic(t, n, 2)
 	appendRecord(t, n)
 
-	response, err := http.Get("http://" + n.AdminListenAddress + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-
-	problems, err := promlint.New(bytes.NewReader(body)).Lint()
-	require.NoError(t, err)
-	require.Empty(t, problems)
-	for _, expectedLine := range []string{
+	page := waitForMetrics(t, n,
 		`go_goroutines [1-9]`,
 		`process_cpu_seconds_total `,
 		`churnlog_replicas 3$`,
@@ -123,10 +136,12 @@ func TestMetricsAreWellFormedAndCountWork(t *testing.T) {
 		`churnlog_controller_leader 1$`,
 		`churnlog_wal_syncs_total [1-9]`,
 		`churnlog_kafka_requests_total\{api="Produce"\} [1-9]`,
-	} {
-		require.Regexp(t, "(?m)^"+expectedLine, string(body))
-	}
-	requireDocumentedMetrics(t, string(body))
+		`churnlog_user_bytes_total\{api="produce",user=""\} [1-9]`,
+	)
+	problems, err := promlint.New(strings.NewReader(page)).Lint()
+	require.NoError(t, err)
+	require.Empty(t, problems)
+	requireDocumentedMetrics(t, page)
 }
 
 func TestTimingsHaveTheStagesAndThePartitionOfASlowAppend(t *testing.T) {
