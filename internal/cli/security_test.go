@@ -118,13 +118,19 @@ func TestBenchNeedsTheRoleAdminOnlyForANewTopic(t *testing.T) {
 	require.Contains(t, shell.requireExit(exitFailure, commandLine+"absent").stderr, "requires the role admin")
 }
 
+// logInAsNewReader creates the user "alice", and gives her credentials to the shell user.
+func logInAsNewReader(t *testing.T, operator, user testShell) (password string) {
+	password = strings.TrimSpace(operator.requireExit(exitSuccess, "user create alice --role Read").stdout)
+	user.environment["CHURNLOG_USER"], user.environment["CHURNLOG_PASSWORD"] = "alice", password
+	user.environment["CHURNLOG_CA_FILE"] = authtest.WriteFile(t, []byte(operator.requireExit(exitSuccess, "secret export-ca").stdout))
+	return password
+}
+
 func TestUserListsQuotasWithoutTheRightToListUsers(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, 1)
 	operator, user := newNodeShell(t, c.nodes[0], c.secretFile), newNodeShell(t, c.nodes[0], "")
-	password := strings.TrimSpace(operator.requireExit(exitSuccess, "user create alice --role read").stdout)
-	user.environment["CHURNLOG_USER"], user.environment["CHURNLOG_PASSWORD"] = "alice", password
-	user.environment["CHURNLOG_CA_FILE"] = authtest.WriteFile(t, []byte(operator.requireExit(exitSuccess, "secret export-ca").stdout))
+	logInAsNewReader(t, operator, user)
 	operator.requireExit(exitSuccess, "acl create alice --operation describe-configs --cluster")
 	user.requireExit(exitFailure, "user list")
 	user.requireExit(exitSuccess, "quota list alice")
@@ -134,9 +140,7 @@ func TestUserWorksThroughAnyNodeUntilDeletedAndNoSecretIsLogged(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, 2)
 	operator, user := newNodeShell(t, c.nodes[0], c.secretFile), newNodeShell(t, c.nodes[1], "")
-	password := strings.TrimSpace(operator.requireExit(exitSuccess, "user create alice --role Read").stdout)
-	user.environment["CHURNLOG_USER"], user.environment["CHURNLOG_PASSWORD"] = "alice", password
-	user.environment["CHURNLOG_CA_FILE"] = authtest.WriteFile(t, []byte(operator.requireExit(exitSuccess, "secret export-ca").stdout))
+	password := logInAsNewReader(t, operator, user)
 	user.requireExit(exitSuccess, "read events")
 	user.requireExit(exitSuccess, "status")
 	require.Contains(t, user.requireExit(exitFailure, "topic delete events --yes").stderr, `user "alice" has the role read`)

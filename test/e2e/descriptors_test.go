@@ -16,13 +16,17 @@ import (
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
+// writeScript uses a child process, because a fork of this one could hold the file open and cause ETXTBSY.
+func writeScript(t *testing.T, path, script string) {
+	write := exec.Command("sh", "-c", `cat > "$0" && chmod +x "$0"`, path)
+	write.Stdin = strings.NewReader(script)
+	require.NoError(t, write.Run())
+}
+
 // writeLimitedBinary returns a script that runs the binary with a hard RLIMIT_NOFILE.
 func writeLimitedBinary(t *testing.T, descriptorLimit int) string {
 	path := filepath.Join(t.TempDir(), "churnlog")
-	// A child process writes it, because a fork of this one could hold it open and cause ETXTBSY.
-	write := exec.Command("sh", "-c", `cat > "$0" && chmod +x "$0"`, path)
-	write.Stdin = strings.NewReader(fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, binaryPath))
-	require.NoError(t, write.Run())
+	writeScript(t, path, fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorLimit, binaryPath))
 	return path
 }
 

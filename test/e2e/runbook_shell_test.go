@@ -73,7 +73,7 @@ func (s *runbookShell) addMockProgram(name string, run func(arguments []string) 
 			http.Error(writer, fmt.Sprintf("%s %s: %v", name, arguments, err), http.StatusInternalServerError)
 		}
 	})
-	require.NoError(s.t, os.WriteFile(filepath.Join(s.mockDirectory, name), fmt.Appendf(nil, mockProgram, s.mockURL+"/"+name), 0o700))
+	writeScript(s.t, filepath.Join(s.mockDirectory, name), fmt.Sprintf(mockProgram, s.mockURL+"/"+name))
 }
 
 // requireScript runs script in s.directory, with further variables as NAME=VALUE. It
