@@ -41,6 +41,18 @@ Only the last one was built. The others were rejected by argument.
 - **Tests can move the monotonic clock backward.** That stalls every timer of the node. Operating systems exclude it, so
   only the package's own test does it, and cluster tests move it forward.
 
+## Logins before the first agreement
+
+A node whose clock was a minute behind accepted an expired certificate right after its start, because it judged dates by its own clock until it knew the cluster time.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse certificates and tokens while the time is unknown | Puts the controller on the data path of every restarted node. |
+| Store the last agreed time as a lower bound | One more file to write often, and it is as old as the node's outage. |
+| **Wait for the agreement during the 10 s after a start, a join or a jump** | Chosen. A login waits up to 2 s, and then gets a retriable error. |
+
+If those 10 s pass without an agreement, the node uses its own clock. A session that it then accepts wrongly ends with its first request after the agreement.
+
 ## Evidence
 
 With `GetAgreedTime` changed to return the local wall clock, which is the earlier behavior, and the simulator's direct check of

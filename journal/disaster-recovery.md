@@ -40,6 +40,19 @@ The cost is that a second survivor which is far behind delays the first append u
 A retired node used to keep its replicas running during its removal grace, and again after each restart. That was harmless while no group listed it.
 It now freezes them and stores the fact.
 
+## Slow or lost
+
+`recover apply` on a fork that had run for 65 ms gave up two running nodes, whose addresses it did not know yet. Only a silent majority needed a confirmation, and a fork's missing copies never did.
+
+| Option | Verdict |
+| --- | --- |
+| Wait 3 s for links | The first fix, and kept. With 200 silent join addresses, two running copies need longer to meet. |
+| Wait for the handshake timeout | Not built. Each plan would take 12 s beside a machine that is off, and a slower node would still be lost. |
+| **Every lost node needs evidence that it has stopped, or `--lost-nodes-are-off`** | Chosen. One slow node can hold the only surviving copy of a record. A node without a known address offers no evidence. |
+| **Ask every join address who listens there** | Chosen. A lost node that answers stops the recovery, even with that flag. The anonymous hello passes where a link is still refused. |
+
+A node that is still replaying its WAL refuses connections, like a stopped one, and so still counts as stopped.
+
 ## The controller
 
 | Option | Verdict |

@@ -27,6 +27,7 @@ func (n *node) loadSecret() (tcpnet.Security, error) {
 		ClientCAFile:    n.config.ClientCAFile,
 		Tokens:          n.config.Tokens,
 		GetTime:         n.getClusterTime,
+		IsTimePending:   func() bool { return n.core.Clock.IsAgreementPending() },
 		Hosts:           n.config.listHosts(),
 		Logger:          n.config.Logger,
 	})

@@ -85,6 +85,9 @@ func (a *Authenticator) requestClientCertificates(adjust func(*tls.Config, *tls.
 // CheckCertificate authenticates the user that the common name of a client certificate names. chain is
 // the nonempty PeerCertificates of a connection with NewKafkaTLSConfig or NewAdminTLSConfig.
 func (a *Authenticator) CheckCertificate(ctx context.Context, chain []*x509.Certificate) (Principal, error) {
+	if err := a.waitForTime(ctx); err != nil {
+		return Principal{}, err
+	}
 	now, isAgreed := a.config.GetTime()
 	options := x509.VerifyOptions{
 		CurrentTime: now, Roots: a.clientAuthorities.current.Load().pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},

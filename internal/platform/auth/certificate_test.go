@@ -1,9 +1,11 @@
 package auth_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -86,5 +88,35 @@ func TestOnlyAnAgreedClusterTimeRefusesCredentialsForTheirDates(t *testing.T) {
 				require.Equal(t, offset != 0 && !isAgreed, errors.Is(err, auth.ErrUnknownTime), err)
 			}
 		}
+	}
+}
+
+func TestSlowClockAcceptsNoExpiredCredentialsWhileTheClusterTimeIsPending(t *testing.T) {
+	authority, issuer := authtest.NewClientAuthority(t, "clients"), authtest.StartIssuer(t, time.Hour)
+	chain, token := authority.IssueCertificate("read").Chain, issuer.IssueToken("read", nil)
+	pendingPollCount := 0
+	authenticator, _ := startAuthenticator(t, auth.KeyringConfig{
+		ClientCAFile: authority.File, Tokens: writeKeySetFile(t, issuer),
+		IsTimePending: func() bool { pendingPollCount--; return pendingPollCount > 0 },
+		GetTime: func() (time.Time, bool) {
+			if pendingPollCount > 0 {
+				return time.Now(), false
+			}
+			return time.Now().Add(48 * time.Hour), true
+		},
+	})
+	for refusal, checkCredentials := range map[error]func(context.Context) (auth.Principal, error){
+		auth.ErrInvalidCertificate: func(ctx context.Context) (auth.Principal, error) { return authenticator.CheckCertificate(ctx, chain) },
+		auth.ErrInvalidToken:       func(ctx context.Context) (auth.Principal, error) { return authenticator.CheckToken(ctx, token) },
+	} {
+		pendingPollCount = 2
+		_, err := checkCredentials(t.Context())
+		require.ErrorIs(t, err, refusal)
+
+		pendingPollCount = math.MaxInt
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err = checkCredentials(ctx)
+		require.ErrorIs(t, err, auth.ErrUnknownTime)
 	}
 }

@@ -32,6 +32,8 @@ type KeyringConfig struct {
 	Tokens       TokenConfig
 	// GetTime returns the best estimate of the cluster time, and whether a majority of clocks confirms it. nil selects the local clock.
 	GetTime func() (now time.Time, isAgreed bool)
+	// IsTimePending, if set, reports whether the result of GetTime is likely to be confirmed or corrected soon.
+	IsTimePending func() bool
 	// Hosts are the DNS names and IP addresses of the node.
 	Hosts  []string
 	Logger *slog.Logger

@@ -23,9 +23,6 @@ const maxIssuerClockLead = time.Minute
 // ErrInvalidToken marks a bearer token that identifies no user.
 var ErrInvalidToken = errcode.New("invalid_token", "the token is refused")
 
-// ErrUnknownTime replaces a refusal for the dates of a token or a certificate while the node's clock may be wrong.
-var ErrUnknownTime = errcode.NewRetryable("unknown_time", "the token or certificate seems to be outside its validity, and the node does not know the cluster time")
-
 // signatureAlgorithms omits "none" and the symmetric ones, with which a public key would serve as a secret.
 var signatureAlgorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
@@ -100,6 +97,9 @@ func (a *Authenticator) CheckToken(ctx context.Context, encoded string) (Princip
 	config := a.config.Tokens
 	if err := config.checkClaims(registered); err != nil {
 		return Principal{}, fmt.Errorf("%w: %w", ErrInvalidToken, err)
+	}
+	if err := a.waitForTime(ctx); err != nil {
+		return Principal{}, err
 	}
 	now, isAgreed := a.config.GetTime()
 	if err := checkDates(registered, now); err != nil && isAgreed {

@@ -29,6 +29,8 @@ const (
 	maxRetryDelay = 5 * time.Second
 	// minSupportDelay replaces minRetryDelay on a node that has the time while the leader needs more readings.
 	minSupportDelay = 250 * time.Millisecond
+	// MaxPendingTime is how long after a start or a jump IsAgreementPending can hold. It covers a controller election.
+	MaxPendingTime = 10 * time.Second
 )
 
 // Cluster is what a Clock needs from the node's metadata. It is zero without metadata.
@@ -64,12 +66,14 @@ type clockState struct {
 	monotonic, wall, cluster time.Time
 	// maxNodeCount is that of the last Agreement, or 0 if a local clock has jumped since.
 	maxNodeCount int
+	// resetAt is the monotonic time of the start, or of the last jump.
+	resetAt time.Time
 }
 
 // NewClock returns a Clock without an agreed time.
 func NewClock(config Config) *Clock {
-	c, wall := &Clock{config: config}, config.Local.GetWallTime()
-	c.state.Store(&clockState{monotonic: config.Local.Now(), wall: wall, cluster: wall})
+	c, monotonic, wall := &Clock{config: config}, config.Local.Now(), config.Local.GetWallTime()
+	c.state.Store(&clockState{monotonic: monotonic, wall: wall, cluster: wall, resetAt: monotonic})
 	return c
 }
 
@@ -83,6 +87,13 @@ func (c *Clock) GetAgreedTime() time.Time {
 		return state.cluster
 	}
 	return time.Time{}
+}
+
+// IsAgreementPending reports whether no agreement has followed a recent start or jump. A decision that must
+// not depend on the controller for long can wait while it holds, and then use Now.
+func (c *Clock) IsAgreementPending() bool {
+	state := c.readState()
+	return state.maxNodeCount == 0 && state.monotonic.Sub(state.resetAt) < MaxPendingTime
 }
 
 // GetCommandTime returns the time to store in a client's command. That is GetAgreedTime,
@@ -123,11 +134,11 @@ func (c *Clock) readState() clockState {
 	last := c.state.Load()
 	state := clockState{monotonic: c.config.Local.Now(), wall: c.config.Local.GetWallTime()}
 	elapsed := state.monotonic.Sub(last.monotonic)
-	state.cluster = last.cluster.Add(elapsed)
+	state.cluster, state.resetAt = last.cluster.Add(elapsed), state.monotonic
 	if IsSkewed(state.wall.Sub(last.wall.Add(elapsed))) {
 		c.wallJumpCount.Add(1)
 	} else if !isJump(elapsed) {
-		state.maxNodeCount = last.maxNodeCount
+		state.maxNodeCount, state.resetAt = last.maxNodeCount, last.resetAt
 	}
 	return state
 }
@@ -138,6 +149,9 @@ func isJump(sinceLastCheck time.Duration) bool {
 
 func (c *Clock) updateState() clockState {
 	state := c.readState()
+	if c.config.GetCluster().NodeCount == 0 {
+		state.resetAt = state.monotonic // exchanges begin only once the node has joined
+	}
 	if last := c.state.Swap(&state); isJump(state.monotonic.Sub(last.monotonic)) {
 		c.monotonicJumpCount++
 	}

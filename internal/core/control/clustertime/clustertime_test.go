@@ -218,3 +218,24 @@ func TestClocksThatAreRepeatedlyWrongInTurnFormNoMajority(t *testing.T) {
 	f.runRounds(3, 0, 1, 2)
 	f.requireCorrectTime(t, 0, 1, 2)
 }
+
+func TestAgreementIsPendingForALimitedTimeAfterAStartAJoinOrAJump(t *testing.T) {
+	const pendingRoundCount = int(MaxPendingTime / CheckInterval)
+	f := newFixture(0, 0, -time.Minute)
+	clock := f.clocks[2]
+	require.True(t, clock.IsAgreementPending(), "after the start")
+
+	f.cluster.NodeCount = 0
+	f.runRounds(2 * pendingRoundCount)
+	f.cluster.NodeCount = 3
+	f.runRounds(pendingRoundCount - 1)
+	require.True(t, clock.IsAgreementPending(), "after a late join")
+	f.runRounds(1)
+	require.False(t, clock.IsAgreementPending(), "without a controller")
+
+	f.processes[2].SetWallOffset(-time.Hour)
+	require.True(t, clock.IsAgreementPending(), "after a jump")
+	f.runRounds(3, f.nodeIDs...)
+	require.False(t, clock.IsAgreementPending(), "after an agreement")
+	f.requireCorrectTime(t, 2)
+}

@@ -3,7 +3,7 @@
 //
 // Consensus does not depend on its choice, because package raft lets only one lineage of a
 // replica count. A wrong refusal does cost a node, so a refusal is final only if its evidence
-// comes from the node's own history. docs/copies.md describes the rules.
+// comes from the node's own history. docs/consensus.md describes the rules.
 //
 // Unless a method says otherwise it must be called on the event loop.
 package lineage

@@ -6,7 +6,7 @@
 // with the operator's assertion.
 //
 // PlanDisaster and ApplyDisaster also restart the groups that have lost their majority, and
-// declare the missing nodes lost. docs/disaster-recovery.md describes the protocol.
+// declare the missing nodes lost. docs/control-plane.md describes the protocol.
 //
 // Any node can coordinate, because it calls the others directly and needs no controller
 // leader. Methods are called on the event loop, where all callbacks run too.
