@@ -132,6 +132,7 @@ func (c *connection) serveFetch(current *call, request *kmsg.FetchRequest) (err 
 	f.chargeQuota()
 	f.traceOutcome()
 	c.server.counters.fetchedBytes.Add(uint64(f.recordBytes))
+	c.abandonment.tcp.PrepareResponse(time.Since(f.startTime))
 	c.writer.Process(f.recordBytes+f.countResponsePartitions()*maxFetchPartitionBytes, func() { err = f.writeResponse() })
 	f.recordShare()
 	f.finishSessionRequest()

@@ -1,6 +1,10 @@
 package eventloop
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // maxVectorLength is IOV_MAX.
 const maxVectorLength = 1024
@@ -13,6 +17,13 @@ func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	readBytes, err := unix.Read(int(descriptor), destination)
 	return max(readBytes, 0), err
 }
+
+// canRetainInput is false, because only Linux discards input without a copy.
+const canRetainInput = false
+
+func peekDescriptor(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func discardInput(uintptr, int) (int, error) { return 0, errors.ErrUnsupported }
 
 // writeDescriptor writes a prefix of the concatenation of parts to a non-blocking descriptor.
 func writeDescriptor(descriptor uintptr, parts [][]byte) (int, error) {
@@ -33,3 +44,6 @@ func isSendWindowOpen(descriptor uintptr) bool {
 
 // setLowWatermark does nothing, because only Linux enlarges the receive buffer for SO_RCVLOWAT.
 func setLowWatermark(uintptr, int) {}
+
+// disableQuickAcknowledgements does nothing, because only Linux has TCP_QUICKACK.
+func disableQuickAcknowledgements(uintptr) {}

@@ -30,13 +30,34 @@ func isSendWindowOpen(descriptor uintptr) bool {
 
 // setLowWatermark sets SO_RCVLOWAT, which cannot fail for an open socket.
 func setLowWatermark(descriptor uintptr, sizeBytes int) {
-	value := int32(sizeBytes)
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+	setSocketOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, int32(sizeBytes))
+}
+
+// disableQuickAcknowledgements lasts until the next delayed acknowledgement times out.
+func disableQuickAcknowledgements(descriptor uintptr) {
+	setSocketOption(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}
+
+func setSocketOption(descriptor, level, option uintptr, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, level, option, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
 }
 
 // readDescriptor reads from a non-blocking descriptor.
 func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
 	return convertResult(syscall.RawSyscall(syscall.SYS_READ, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(destination))), uintptr(len(destination))))
+}
+
+// canRetainInput means that peekDescriptor and discardInput work.
+const canRetainInput = true
+
+// peekDescriptor is readDescriptor for a socket, in which the input stays.
+func peekDescriptor(descriptor uintptr, destination []byte) (int, error) {
+	return convertResult(syscall.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(destination))), uintptr(len(destination)), unix.MSG_PEEK, 0, 0))
+}
+
+// discardInput removes up to sizeBytes from a TCP socket without a copy.
+func discardInput(descriptor uintptr, sizeBytes int) (int, error) {
+	return convertResult(syscall.RawSyscall6(unix.SYS_RECVFROM, descriptor, 0, uintptr(sizeBytes), unix.MSG_TRUNC, 0, 0))
 }
 
 // writeDescriptor writes a prefix of the concatenation of parts to a non-blocking descriptor.

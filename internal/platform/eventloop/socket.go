@@ -30,8 +30,9 @@ type Socket struct {
 	tryRead, tryWrite func(descriptor uintptr) (isDone bool)
 
 	totalReadBytes, totalWrittenBytes atomic.Int64
-	// readMutex makes a read of the descriptor and its addition to totalReadBytes one step.
+	// readMutex makes a read of the descriptor and its addition to totalReadBytes one step. It guards retained.
 	readMutex sync.Mutex
+	retained  retainedInput
 	watermark lowWatermark
 
 	// mutex guards stopWatching and the assignment of coroutines.
@@ -147,7 +148,7 @@ func (s *Socket) writeUnwritten(descriptor uintptr) (isDone bool) {
 // TryRead is a Read for the callbacks of SyscallConn. It returns 0 and nil instead of waiting.
 func (s *Socket) TryRead(descriptor uintptr, destination []byte) (int, error) {
 	s.readMutex.Lock()
-	readBytes, err := readDescriptor(descriptor, destination)
+	readBytes, err := s.retained.read(descriptor, destination)
 	s.totalReadBytes.Add(int64(readBytes))
 	s.readMutex.Unlock()
 	if readBytes == 0 && err == nil && len(destination) > 0 {
@@ -194,7 +195,7 @@ func (s *Socket) GetWrittenBytes() int64 { return s.totalWrittenBytes.Load() }
 func (s *Socket) GetReceivedBytes() int64 {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	return s.GetReadBytes() + s.getQueuedInputBytes()
+	return s.GetReadBytes() + max(s.getQueuedInputBytes()-int64(s.retained.sizeBytes), 0)
 }
 
 func (s *Socket) getQueuedInputBytes() int64 {
@@ -229,6 +230,7 @@ func (s *Socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stopWatching()
+	_ = s.raw.Control(s.stopRetainingInput) // fails only for a closed socket
 	defer s.raw.input.wakeCoroutine()
 	defer s.raw.output.wakeCoroutine()
 	if s.raw.owned.isAdopted() {

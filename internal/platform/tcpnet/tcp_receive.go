@@ -81,6 +81,7 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 		if frameCount == 1 {
 			connlimit.MarkEstablished(socket, nil)
 			r.socket.Store(eventloop.FindSocket(socket))
+			r.socket.Load().RetainShortInput()
 			readPayload = func() { c.readBacklog(coroutine, socket) }
 			if _, isTLS := socket.(*tlsconn.Conn); !isTLS {
 				r.source = bufio.NewReaderSize(r.source, readBufferBytes)

@@ -1,0 +1,59 @@
+package eventloop
+
+import (
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRetainedInputIsReadAndCountedOnce(t *testing.T) {
+	loop := startLoop(t)
+	local, remote := connectSockets(t)
+	remote.KeepRuntimePoller()
+	remote.RetainShortInput()
+	expected, actual := make([]byte, 4<<20), make([]byte, 4<<20)
+	source := rand.NewChaCha8([32]byte{})
+	_, _ = source.Read(expected)
+	written := runBound(loop, local, func(*Coroutine) error {
+		_, err := local.Write(expected)
+		return err
+	})
+	read := runBound(loop, remote, func(c *Coroutine) (err error) {
+		for random, unread := rand.New(source), actual; len(unread) > 0 && err == nil; {
+			sizeBytes := min(len(unread), random.IntN(1<<random.IntN(18)))
+			c.Process(sizeBytes, func() { _, err = io.ReadFull(remote, unread[:sizeBytes]) })
+			unread = unread[sizeBytes:]
+		}
+		return err
+	})
+	require.NoError(t, receiveValue(t, written))
+	require.NoError(t, receiveValue(t, read))
+	require.Equal(t, expected, actual)
+	require.EqualValues(t, len(expected), remote.GetReceivedBytes())
+}
+
+func TestRetainedInputHidesNoEndOfInputAndCausesNoReset(t *testing.T) {
+	for _, isReaderClosed := range []bool{false, true} {
+		writer, reader := connectSockets(t)
+		reader.RetainShortInput()
+		message := []byte("request")
+		_, err := writer.Write(message)
+		require.NoError(t, err)
+		_, err = io.ReadFull(reader, message)
+		require.NoError(t, err)
+		require.EqualValues(t, len(message), reader.GetReceivedBytes())
+		if canRetainInput {
+			require.Positive(t, reader.getQueuedInputBytes())
+		}
+
+		closed, remaining := writer, reader
+		if isReaderClosed {
+			closed, remaining = reader, writer
+		}
+		require.NoError(t, closed.Close())
+		_, err = remaining.Read(message)
+		require.ErrorIs(t, err, io.EOF)
+	}
+}
