@@ -153,6 +153,8 @@ type topicReader struct {
 	printer *recordPrinter
 	// unread has the partitions with offsets left to print.
 	unread map[int32]offsetRange
+	// finishedPartitions have left unread since the last poll.
+	finishedPartitions []int32
 	// fetchOffsets has the offset of the next record that the client should return.
 	fetchOffsets map[int32]int64
 	// assignedCount is the number of partitions that assignPartitions has seen.
@@ -168,6 +170,7 @@ func (r *topicReader) printRecords() error {
 		if r.isFollowing && !r.hasPartition {
 			partitionCheck.Do(r.assignAddedPartitions)
 		}
+		r.pauseFinishedPartitions()
 		ctx, cancel := context.WithTimeout(r.command.Context(), topicCheckInterval)
 		fetches := r.client.PollFetches(ctx)
 		cancel()
@@ -301,5 +304,13 @@ func (r *topicReader) advanceToOffset(partition int32, offset int64) {
 		return
 	}
 	delete(r.unread, partition)
-	r.client.PauseFetchPartitions(map[string][]int32{r.topic: {partition}})
+	r.finishedPartitions = append(r.finishedPartitions, partition)
+}
+
+// pauseFinishedPartitions runs once per poll, because each pause copies the set of all paused partitions.
+func (r *topicReader) pauseFinishedPartitions() {
+	if len(r.finishedPartitions) > 0 {
+		r.client.PauseFetchPartitions(map[string][]int32{r.topic: r.finishedPartitions})
+		r.finishedPartitions = nil
+	}
 }
