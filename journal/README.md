@@ -146,8 +146,9 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [What the bug fixes cost in speed](cost-of-the-bug-fixes.md)
 - [Runs behind the advice on sizes and client settings](sizing-runs.md)
 - [120 machines](120-machines.md)
-- [The main job on 120 machines, after the I/O loops and the model of load](brief-setup-after-the-io-loops.md)
-- [The main job on 120 machines, beside Kafka and the third release](brief-setup-beside-kafka.md)
+- [The main job on 120 machines, after the I/O loops and the model of load](main-job-after-the-io-loops.md)
+- [The main job on 120 machines, beside Kafka and the third release](main-job-beside-kafka.md)
+- [The main job on 120 machines, with every feature built](main-job-with-every-feature.md)
 - [The dense load on many machines](dense-setup.md)
 - [The main job on up to 1,000 machines](wide-setup.md)
 - [Running Apache Kafka beside churnlog](kafka-comparison.md)

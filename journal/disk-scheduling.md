@@ -168,7 +168,7 @@ The host withheld 72 s of CPU time in the first run before, and 26 s in the seco
 So the bursts are at most a part of this tail. The pause under congestion and the run with even keys were not measured alone.
 
 With all later changes, [56f9f12](../docs/performance.md#churn-on-one-machine) had a lower p99.9 than 00061e2 in each of three pairs: 48 to 57 ms against 75 to 148 without churn, and 50 to 206 against 220 to 845 with it.
-Its ratios were 1.0, 4.2 and 2.5. Its runs took 35% more CPU time in about the same wall time, which is not explained. The two-core servers of [a cluster](brief-setup-beside-kafka.md) took no more.
+Its ratios were 1.0, 4.2 and 2.5. Its runs took 35% more CPU time in about the same wall time, which is not explained. The two-core servers of [a cluster](main-job-beside-kafka.md) took no more.
 
 ## Many partitions
 

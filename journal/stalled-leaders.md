@@ -1,6 +1,6 @@
 # Leaders that follow measured stalls
 
-**Problem.** On [120 machines](brief-setup-after-the-io-loops.md), the slowest 0.1% of appends waited on leaders whose host withheld 13 to 38% of their CPU time. A strain
+**Problem.** On [120 machines](main-job-after-the-io-loops.md), the slowest 0.1% of appends waited on leaders whose host withheld 13 to 38% of their CPU time. A strain
 needs 15 s of reports, at most a third of the nodes can have one, and steal time moves between machines within 30 s.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [120 two-core machines](brief-setup-beside-kafka.md), 4 of 18 refills of d56f358 ran at 139 to 155 MB/s, below the promised 167. 00061e2 missed none.
+On [120 two-core machines](main-job-beside-kafka.md), 4 of 18 refills of d56f358 ran at 139 to 155 MB/s, below the promised 167. 00061e2 missed none.
 My guesses were that the receivers led partitions, or that they avoided loaded sources. The samples of that run refute both.
 
 | Receiver | Leads | Steal, % of a core | Machine busy, ms per MB | Disk writes per MB | Mean WAL sync, ms |

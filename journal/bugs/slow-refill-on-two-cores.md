@@ -4,7 +4,7 @@
 
 **Symptom.** One of ten refills ran at 155 MB/s. Its receiver was idle for about 10% of the time, and its host withheld about 15%.
 
-On [120 machines](../brief-setup-beside-kafka.md), 4 of 18 refills of d56f358 ran at 139 to 155 MB/s, and none of 23 of 00061e2 was below 182.
+On [120 machines](../main-job-beside-kafka.md), 4 of 18 refills of d56f358 ran at 139 to 155 MB/s, and none of 23 of 00061e2 was below 182.
 
 **Measurement.** Four nodes with TLS and no clients were pinned to two cores each, and one received 1 GB. Each row is one run. The machine had
 a load average of about 140 to 240 on 8 cores, so the rates describe starved nodes. The CPU times include everything else that the nodes did meanwhile.

@@ -2,7 +2,7 @@
 
 ## Questions
 
-The [last run of this setup](brief-setup-beside-kafka.md) preceded the lanes, the fair share, paced handovers and the [change for starved receivers](starved-receivers.md). One machine has one disk, no round trip and equal processes, so it cannot answer these:
+The [last run of this setup](main-job-beside-kafka.md) preceded the lanes, the fair share, paced handovers and the [change for starved receivers](starved-receivers.md). One machine has one disk, no round trip and equal processes, so it cannot answer these:
 
 1. Does every refill of 8 GB now reach 167 MB/s on two-core machines whose hosts withhold CPU time?
 2. Did those changes move the tail or the CPU time of a two-core node, and which stage holds the slowest appends while a tenth of the nodes leave?
