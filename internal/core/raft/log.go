@@ -13,6 +13,9 @@ import (
 // it makes every limit in bytes a limit on the number of entries too.
 const entryOverheadBytes = 56
 
+// maxCapacityRatio is the ratio of an array's capacity to its length above which a compaction replaces it.
+const maxCapacityRatio = 8
+
 // entryLog is the in-memory suffix of a replica's log and the configurations in it.
 type entryLog struct {
 	// base is the committed entry before entries[0]. It is zero in an empty replica.
@@ -207,11 +210,13 @@ func appendDoubling[Element any](elements []Element, added Element) []Element {
 }
 
 // dropPrefix removes count elements in O(count) time. It releases the array when
-// none remain, so that an idle group holds no buffer.
+// none remain, so that an idle group holds no buffer, and replaces one that a past burst has enlarged.
 func dropPrefix[Element any](elements []Element, count int) []Element {
 	switch keptCount := len(elements) - count; {
 	case keptCount == 0:
 		return nil
+	case keptCount <= count && cap(elements) > maxCapacityRatio*len(elements):
+		return slices.Clone(elements[count:])
 	case keptCount <= count:
 		return slices.Delete(elements, 0, count)
 	default:

@@ -47,7 +47,7 @@ func newFixture(t *testing.T) fixture {
 	listener.limits.protectedCount = 0 // it exceeds the maxCount of these tests
 	t.Cleanup(func() {
 		listener.Close()
-		require.Zero(t, usedBufferCount.Load())
+		require.Zero(t, buffers.usedCount.Load())
 		require.Zero(t, listener.admissions.Len())
 	})
 	return fixture{t, listener, clientConfig}
@@ -106,7 +106,7 @@ func TestPartsArriveIntactWithAndWithoutBuffers(t *testing.T) {
 	random := rand.New(source)
 	sizes := []int{0, 1, 12, maxRecordBytes - 12, maxRecordBytes, maxRecordBytes + 1, 3 * maxRecordBytes, bufferBytes + 1}
 	for _, reservedCount := range []int32{0, maxBufferCount} {
-		usedBufferCount.Add(reservedCount)
+		buffers.usedCount.Add(reservedCount)
 		for range 50 {
 			parts := make([][]byte, random.IntN(8))
 			for index := range parts {
@@ -115,7 +115,7 @@ func TestPartsArriveIntactWithAndWithoutBuffers(t *testing.T) {
 			}
 			requireTransfer(t, client, server, parts...)
 		}
-		require.Zero(t, usedBufferCount.Add(-reservedCount), "buffers of idle connections")
+		require.Zero(t, buffers.usedCount.Add(-reservedCount), "buffers of idle connections")
 	}
 }
 
@@ -145,9 +145,9 @@ func TestCloseReleasesUnreadInput(t *testing.T) {
 	require.NoError(t, err)
 	_, err = server.socket.Read(make([]byte, 1))
 	require.NoError(t, err)
-	require.EqualValues(t, 1, usedBufferCount.Load())
+	require.EqualValues(t, 1, buffers.usedCount.Load())
 	require.NoError(t, server.Close())
-	require.Zero(t, usedBufferCount.Load())
+	require.Zero(t, buffers.usedCount.Load())
 }
 
 func TestInputIsLimitedUntilAuthentication(t *testing.T) {

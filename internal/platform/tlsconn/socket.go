@@ -11,45 +11,8 @@ import (
 	"github.com/churnlog/churnlog/internal/platform/eventloop"
 )
 
-const (
-	// bufferBytes holds the records of 256 KiB of plaintext.
-	bufferBytes = 264 << 10
-	// maxBufferCount bounds the buffers in use in the process. A connection that gets
-	// none makes one system call per record.
-	maxBufferCount = 128
-	// maxRecordsPerTask keeps a buffer of tiny records from occupying the loop.
-	maxRecordsPerTask = 128
-)
-
-type buffer [bufferBytes]byte
-
-var (
-	bufferPool      = sync.Pool{New: func() any { return new(buffer) }}
-	usedBufferCount atomic.Int32
-)
-
-// acquireBuffer returns nil if maxBufferCount buffers are in use.
-func acquireBuffer() *buffer {
-	if usedBufferCount.Add(1) > maxBufferCount {
-		usedBufferCount.Add(-1)
-		return nil
-	}
-	return bufferPool.Get().(*buffer)
-}
-
-// heldBytes is a range of a shared buffer. The zero value holds none.
-type heldBytes struct {
-	buffer *buffer
-	bytes  []byte
-}
-
-func (h *heldBytes) release() {
-	if h.buffer != nil {
-		bufferPool.Put(h.buffer)
-		usedBufferCount.Add(-1)
-	}
-	*h = heldBytes{}
-}
+// maxRecordsPerTask keeps a buffer of tiny records from occupying the loop.
+const maxRecordsPerTask = 128
 
 // tcpSocket is an *eventloop.Socket or a *connlimit.Conn.
 type tcpSocket interface {
@@ -141,7 +104,7 @@ func (s *bufferedSocket) takeInput(destination []byte) (copiedBytes int) {
 func (s *bufferedSocket) fillInput(descriptor uintptr) (isDone bool) {
 	s.inputMutex.Lock()
 	defer s.inputMutex.Unlock()
-	if s.input.buffer = acquireBuffer(); s.input.buffer == nil {
+	if s.input.buffer = buffers.acquireBuffer(); s.input.buffer == nil {
 		return true
 	}
 	readBytes, err := s.socket.TryRead(descriptor, s.input.buffer[:])
@@ -186,7 +149,7 @@ func (s *bufferedSocket) appendOutput(record []byte) (isHolding bool, err error)
 	case unsentBytes > 2*bufferBytes:
 		return false, fmt.Errorf("the other end requests TLS messages and has not read the last %d bytes", unsentBytes)
 	case unsentBytes == 0 && s.isHolding:
-		if acquired := acquireBuffer(); acquired != nil {
+		if acquired := buffers.acquireBuffer(); acquired != nil {
 			s.output = heldBytes{acquired, acquired[:0]}
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // heapReadingCount readings have a minimum without pooled buffers. It takes two collections to empty a
-// sync.Pool, and any frame of a peer between them keeps a TLS buffer of 264 kB.
+// sync.Pool, and two connections that are active at once between them keep a second TLS buffer of 264 kB.
 const heapReadingCount = 6
 
 var quantitiesByMetric = map[string]Quantity{
