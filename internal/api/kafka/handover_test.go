@@ -282,6 +282,9 @@ func TestOnlyALibrdkafkaProducerStillSeesADepartedBroker(t *testing.T) {
 	h.runOnLoop(h.server.observeOmissions)
 	for client, expectedCount := range map[*rawClient]int{producer: testNodeCount, admin: testNodeCount - 1, java: testNodeCount - 1} {
 		require.Len(t, client.getMetadata(12, "events").Brokers, expectedCount)
+		require.Len(t, client.getMetadata(12).Brokers, expectedCount, "all topics")
+		noTopics := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}}
+		require.Len(t, client.callAPI(noTopics).(*kmsg.MetadataResponse).Brokers, expectedCount, "no topics")
 	}
 }
 

@@ -42,8 +42,9 @@ func (c *connection) serveMetadata(current *call, request *kmsg.MetadataRequest)
 		hasControllerContact: cluster.HasControllerContact(), acceptsMissingLeader: c.handover.GetProfile().RetriesAfterDisconnect,
 		listsReplicaBrokers: c.handover.GetProfile().LosesLeadersWithBroker && !selectsAllTopics(request) && len(keys) > 0,
 	}
+	// Whatever the topics, one omission makes a producer close that broker's connection, and repeat the batches in flight.
 	// An admin client would send ListGroups to the former brokers too.
-	query.listsFormerBrokers = query.listsReplicaBrokers && !c.handover.GetExitTime().IsZero()
+	query.listsFormerBrokers = c.handover.GetProfile().LosesLeadersWithBroker && !c.handover.GetExitTime().IsZero()
 	if err := c.checkMetadataQuery(query, selectsAllTopics(request)); err != nil {
 		return err
 	}
