@@ -21,6 +21,8 @@ const (
 	// requests, and by at most maxChange.
 	gain      = 0.4
 	maxChange = 0.15
+	// Below the minimum for the first capacity, which a short stall may have replaced, it rises by recoveryChange.
+	recoveryChange = 0.05
 	// After quietTimeout without a quiet request, nobody needs protection.
 	quietTimeout = 2 * time.Second
 	// The limit ends after minUnusedCount intervals in which nobody has waited.
@@ -97,7 +99,7 @@ type episode struct {
 	saturatedCount                  float64
 	saturatedTime                   time.Duration
 	total, ownTopics, otherUsers    sample
-	capacity                        float64
+	capacity, initialCapacity       float64
 	initialLatency                  time.Duration
 	limitedCount, unusedCount       int
 	quietAt, otherUserAt            time.Time
@@ -105,6 +107,7 @@ type episode struct {
 	hasLeftMinimum, hasPassedReview bool
 	// isTargetUnreachable means that most quiet requests have been slow at the minimum during the last review.
 	isTargetUnreachable bool
+	backlog             backlog
 }
 
 func (c *controller) isSaturated(observed *observation) bool {
@@ -120,16 +123,22 @@ func (c *controller) isLatencyUsual(observed *observation, now time.Time) bool {
 	return !c.isSaturated(observed) || c.backoff >= minLearningBackoff && now.Before(c.backoffUntil)
 }
 
-func (c *controller) adjustLimit(observed *observation, now time.Time) {
+// adjustLimit reports whether it has measured the capacity, which implies a queue that must drain.
+func (c *controller) adjustLimit(observed *observation, now time.Time) (hasNewCapacity bool) {
 	c.costPerSecond += recentWeight * (observed.total.cost/observed.elapsed.Seconds() - c.costPerSecond)
 	if c.rateLimit == 0 {
 		c.detectOverload(observed, now)
-		return
+		return c.rateLimit > 0
 	}
 	if c.unusedCount++; observed.waitingTenantCount > 0 {
 		c.unusedCount = 0
 	}
 	selected := c.selectProtection(observed, now)
+	if capacity, isExceeded := c.backlog.measureCapacity(observed, c.isSaturated(observed), c.rateLimit); isExceeded {
+		c.capacity, c.initialLatency = capacity, max(c.initialLatency, observed.total.getWeightedLatency())
+		c.rateLimit, c.limitedCount, c.unusedCount, c.reviewed = c.getMinRate(selected), 0, 0, sample{}
+		return true
+	}
 	minRate := c.getMinRate(selected)
 	if change := c.computeChange(selected, observed, now); change < 0 || c.unusedCount == 0 {
 		c.rateLimit *= 1 + change
@@ -145,6 +154,7 @@ func (c *controller) adjustLimit(observed *observation, now time.Time) {
 	case c.unusedCount >= minUnusedCount:
 		c.rateLimit, c.episode = 0, episode{}
 	}
+	return false
 }
 
 func (c *controller) getMinRate(p *protection) float64 {
@@ -176,7 +186,7 @@ func (c *controller) detectOverload(observed *observation, now time.Time) {
 	switch queuedCost := c.total.costSeconds / c.saturatedTime.Seconds(); {
 	case c.saturatedCount >= selected.minSaturatedCount && queuedCost >= c.bufferScale*selected.minQueuedCost && quiet.getSlowFraction(selected) >= 0.5:
 		c.capacity = max(c.total.cost/c.saturatedTime.Seconds(), c.costPerSecond)
-		c.rateLimit, c.initialLatency, c.quietAt = c.getMinRate(selected), quiet.getMeanLatency(), now
+		c.rateLimit, c.initialCapacity, c.initialLatency, c.quietAt = c.getMinRate(selected), c.capacity, quiet.getMeanLatency(), now
 		if selected == &otherUsers {
 			c.otherUserAt = now
 		}
@@ -207,6 +217,9 @@ func (c *controller) computeChange(selected *protection, observed *observation, 
 		return maxChange
 	case c.isSaturated(observed): // heavy tenants get equal shares only while the queue is here
 		slowFraction = 0.1
+	}
+	if slowFraction == 0 && c.rateLimit < selected.minRateFraction*c.initialCapacity {
+		return recoveryChange
 	}
 	return max(gain*(selected.allowedSlowFraction-slowFraction), -maxChange)
 }

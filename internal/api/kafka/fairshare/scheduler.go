@@ -115,14 +115,14 @@ func (s *Scheduler) adjustIfDue(now time.Time) {
 	}
 	s.isOverloaded.Store(now.Sub(s.overloadedAt) < overloadHoldTime)
 	s.updateBaselines(&observed, s.controller.isLatencyUsual(&observed, now))
-	s.controller.adjustLimit(&observed, now)
+	hasNewCapacity := s.controller.adjustLimit(&observed, now)
 	if s.controller.rateLimit > 0 {
 		s.assignShares(s.controller.rateLimit, now)
 	}
 	for _, t := range s.tenants {
 		if s.controller.rateLimit == 0 {
 			t.isLimited.Store(false)
-		} else if !wasLimiting && t.isHeavy { // lets the requests that have already started finish
+		} else if hasNewCapacity && t.isHeavy { // lets the requests that have already started finish
 			t.bucket.ChargeBytes(t.costPerSecond*min(observed.total.getWeightedLatency(), time.Second).Seconds(), now)
 		}
 		t.sample, t.hasWaited = sample{}, false

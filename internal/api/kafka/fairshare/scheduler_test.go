@@ -24,6 +24,7 @@ type model struct {
 	random       *rand.Rand
 	now, freeAt  time.Time
 	fixedLatency time.Duration
+	capacity     float64
 	events       eventQueue
 }
 
@@ -45,7 +46,7 @@ func (q *eventQueue) Pop() (last any) {
 }
 
 func newModel() *model {
-	return &model{scheduler: NewScheduler(1), random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1000, 0), fixedLatency: 8 * time.Millisecond}
+	return &model{scheduler: NewScheduler(1), random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1000, 0), fixedLatency: 8 * time.Millisecond, capacity: testCapacity}
 }
 
 func (m *model) schedule(delay time.Duration, run func()) {
@@ -113,7 +114,7 @@ func (c *client) serveRequest(flow *Flow, ticket Ticket, createdAt time.Time) {
 		m.schedule(delay, func() { c.serveRequest(flow, ticket, createdAt) })
 		return
 	}
-	m.freeAt = m.now.Add(max(m.freeAt.Sub(m.now), 0) + time.Duration(flow.getCost(c.sizeBytes)/testCapacity*1e9))
+	m.freeAt = m.now.Add(max(m.freeAt.Sub(m.now), 0) + time.Duration(flow.getCost(c.sizeBytes)/m.capacity*1e9))
 	latency := m.freeAt.Sub(m.now) + m.fixedLatency
 	m.schedule(latency, func() {
 		flow.RecordRequest(c.topicName, c.sizeBytes, latency, m.now)
@@ -154,6 +155,26 @@ func TestQuietTopicOfTheNoisyUserIsProtectedToo(t *testing.T) {
 	t.Logf("p99 %v at a utilization of %.2f", quiet.getP99(), noisy.getUtilization())
 	require.Less(t, quiet.getP99(), 100*time.Millisecond)
 	require.Greater(t, noisy.getUtilization(), 0.85)
+}
+
+func TestLimitFollowsACapacityThatFallsAndReturns(t *testing.T) {
+	for _, quietUserName := range []string{"quiet", "noisy"} {
+		m := newModel()
+		quiet := m.startQuietClient(quietUserName)
+		m.runFor(5 * time.Second)
+		noisy := m.startClient("noisy", "bulk", quota.Produce, 100, largeBytes, 4*testCapacity)
+		m.runFor(3 * time.Second)
+
+		m.capacity = testCapacity / 4
+		m.runFor(3 * time.Second)
+		m.runFor(10*time.Second, quiet)
+		require.Less(t, quiet.getP99(), 200*time.Millisecond, quietUserName)
+
+		m.capacity = testCapacity
+		m.runFor(3 * time.Second)
+		m.runFor(5*time.Second, noisy)
+		require.Greater(t, noisy.getUtilization(), 0.5, quietUserName)
+	}
 }
 
 func TestIntermittentSaturationStartsALimit(t *testing.T) {
