@@ -19,6 +19,9 @@ import (
 	"github.com/churnlog/churnlog/test/audit/store"
 )
 
+// maxCommandDelay is by how much a node may learn of its retirement before `node remove --wait` has returned.
+const maxCommandDelay = 500 * time.Millisecond
+
 type fault struct {
 	name   string
 	inject func(*injection) error
@@ -112,6 +115,7 @@ func (i *injection) rebuildNode() error {
 		return err
 	}
 	i.snapshots.Delete(i.churned.Name)
+	defer i.addExit(i.getTime() - maxCommandDelay)
 	ctx, cancel := context.WithTimeout(i.ctx, operationTimeout)
 	defer cancel()
 	return i.churned.Rejoin(ctx)

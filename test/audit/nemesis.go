@@ -105,6 +105,7 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	if isPlanned {
 		n.setLatencies(maxLatency)
 		defer n.setLatencies(0)
+		defer n.startDefaultProducer(ctx)()
 	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
 	n.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -123,9 +124,6 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 		chosen := class[n.random.IntN(len(class))]
 		if losesState = losesState || chosen.losesState; chosen.restartsChurned {
 			base.candidates = nodes[:len(nodes)-1]
-		}
-		if isPlanned {
-			defer n.startDefaultProducer(ctx, chosen.restartsChurned)()
 		}
 		current := base
 		current.random = rand.New(rand.NewPCG(n.random.Uint64(), 0))
@@ -189,7 +187,9 @@ func (n *nemesis) restartInMaintenance(ctx context.Context, node *devcluster.Nod
 	if err := n.testbed.runCommands(ctx, "node maintenance --wait "+node.Name); err != nil {
 		return err
 	}
+	stopTime := n.getTime()
 	err := node.Stop()
+	n.addExit(stopTime)
 	if whileStopped != nil {
 		err = errors.Join(err, whileStopped())
 	}

@@ -97,6 +97,11 @@ func (r *recorder) addRead(name string, read history.Read) {
 	r.addCount(name+" records", len(read.Records))
 }
 
+// addExit records a node's exit, which has ended now.
+func (r *recorder) addExit(start time.Duration) {
+	addEvent(r, "exits", &r.history.Exits, r.endInterval(start))
+}
+
 func (r *recorder) getEndOffset(partition history.Partition) int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

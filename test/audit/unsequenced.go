@@ -84,8 +84,8 @@ func (r *run) receiveOutcome(connection *client.Connection, request *kmsg.Produc
 }
 
 // startDefaultProducer streams through librdkafka without idempotence, until the returned function is called. The
-// manual promises no failed, repeated or reordered send only while all changes are planned, and no order with hasExit.
-func (r *run) startDefaultProducer(ctx context.Context, hasExit bool) (stopProducer func()) {
+// manual promises no failed, repeated or reordered send only while all changes are planned, and no order at an exit.
+func (r *run) startDefaultProducer(ctx context.Context) (stopProducer func()) {
 	producers := newWorkers(ctx)
 	index := slices.IndexFunc(r.libraries, func(library client.Library) bool { return library.GetName() == "librdkafka" })
 	if index < 0 {
@@ -100,7 +100,7 @@ func (r *run) startDefaultProducer(ctx context.Context, hasExit bool) (stopProdu
 		for err == nil && stop.Err() == nil {
 			templates := make([]history.Append, streamRecordCount)
 			for index := range templates {
-				templates[index] = history.Append{Partition: choosePartition(wideTopic), MayBeOvertaken: hasExit}
+				templates[index] = history.Append{Partition: choosePartition(wideTopic), MayBeOvertaken: true}
 			}
 			err = producer.sendRecords(templates)
 		}

@@ -154,7 +154,7 @@ func (c *checker) checkOrder() {
 			if e.Outcome != Succeeded && !e.IsPipelined {
 				continue
 			}
-			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID && e.MayBeOvertaken {
+			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID && e.MayBeOvertaken && c.overlapsExit(e.Interval) {
 				c.omissionCounts["order at an exit"]++
 			} else if last != nil && last.ID > e.ID {
 				c.violations.Add("reordering", "%+v follows the later %+v of its producer", *e.Append, *last.Append)
@@ -162,6 +162,10 @@ func (c *checker) checkOrder() {
 			lastOfProducer[e.Producer] = e
 		}
 	}
+}
+
+func (c *checker) overlapsExit(interval Interval) bool {
+	return slices.ContainsFunc(c.Exits, func(exit Interval) bool { return exit.Start < interval.End && interval.Start < exit.End })
 }
 
 func describeRead(read Read) string {

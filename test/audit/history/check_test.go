@@ -42,6 +42,14 @@ func newValidHistory() *History {
 
 type change func(*History)
 
+// overtakeRecord makes the second record the earlier one of a producer without idempotence.
+func overtakeRecord(exit Interval) change {
+	return func(h *History) {
+		h.Appends[0].ID, h.Appends[1].ID, h.Appends[1].MayBeOvertaken = 2, 1, true
+		h.Reads, h.Exits = nil, []Interval{exit}
+	}
+}
+
 func omitOffsets(offsets ...int64) change {
 	return func(h *History) {
 		h.Reads[0].Records = slices.DeleteFunc(h.Reads[0].Records, func(r Record) bool { return slices.Contains(offsets, r.Offset) })
@@ -164,6 +172,8 @@ func TestCheckReportsExactlyTheExpectedViolation(t *testing.T) {
 		"expired tombstone":              {"", []change{compact, omitOffsets(0, 1)}},
 		"young tombstone":                {"missing-record", []change{addPolicy(0, Succeeded, 0, time.Minute), omitOffsets(0, 1)}},
 		"value without its tombstone":    {"resurrected-key", []change{compact, omitOffsets(1)}},
+		"overtaken at an exit":           {"", []change{overtakeRecord(newInterval(2.4, 3))}},
+		"overtaken before an exit":       {"reordering", []change{overtakeRecord(newInterval(2.6, 3))}},
 		"current end":                    {"", []change{readOffset(EndOffset, 2.6, 2)}},
 		"stale end":                      {"stale-end-offset", []change{readOffset(EndOffset, 2.6, 1)}},
 		"end beyond the sent records":    {"future-end-offset", []change{readOffset(EndOffset, 2.6, 3)}},

@@ -38,7 +38,7 @@ type Append struct {
 	Producer string
 	// IsPipelined is set if Producer is one connection, whose order also holds for unknown outcomes.
 	IsPipelined bool `json:",omitempty"`
-	// MayBeOvertaken is set for a producer without idempotence during an exit, whose retry can follow its later records.
+	// MayBeOvertaken is set for a producer without idempotence, whose retry after one of History.Exits can follow its later records.
 	MayBeOvertaken bool `json:",omitempty"`
 	// Bytes is the size of the batch if that has only this record, and 0 if it is unknown.
 	Bytes         int64 `json:",omitempty"`
@@ -190,6 +190,8 @@ type History struct {
 	Deliveries   []Delivery
 	// Connected has the periods in which every node ran and reached all others.
 	Connected []Interval
+	// Exits has the periods in which a removed or terminated node may have closed its connections.
+	Exits []Interval
 	// PipelineInput, if set, is the topic all of whose records the pipeline has processed.
 	PipelineInput string
 }

@@ -65,6 +65,8 @@ class Session:
             connection |= {"security.protocol": "SASL_SSL", "ssl.ca.location": ca_file, "sasl.mechanism": "PLAIN", "sasl.username": user, "sasl.password": password}
         if transactional_id or not topic:
             settings = {"enable.idempotence": not self.is_unsequenced, "compression.type": compression or "none"}
+            if self.is_unsequenced:
+                settings["debug"] = "broker"  # the only trace of a connection that librdkafka closes
             if transactional_id:
                 settings |= {"transactional.id": transactional_id, "transaction.timeout.ms": timeout_millis}
             self.producer = Producer(connection | settings)
@@ -101,6 +103,8 @@ class Session:
             )
             if self.is_unsequenced and index % 4 == 0:
                 time.sleep(0.001)
+            if self.is_unsequenced and index == len(records) // 2:
+                self.producer.list_topics(timeout=TIMEOUT_SECONDS)  # a response that omits a broker repeats the batches in flight to it
         self.producer.flush()
         return results
 
