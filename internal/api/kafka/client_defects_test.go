@@ -31,6 +31,19 @@ func TestRequestThatCrossesADismissalIsAnswered(t *testing.T) {
 	knownbug.ExpectFailure(t, "planned-exit-harms-default-clients", "EOF", func(t require.TestingT) { require.NoError(t, err) })
 }
 
+// The server cannot tell the unused connection of a producer from that of an admin client.
+func TestUnusedConnectionOfALibrdkafkaProducerStillSeesADepartedBroker(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.createTopic("events", 1)
+	used, unused := h.connectAs("librdkafka"), h.connectAs("librdkafka")
+	used.produceBatch("events", newSizedBatch(1))
+	h.runOnLoop(h.server.observeOmissions)
+	h.cluster.updateState(func(state *clusterState) { state.departingNodeID = testNodeCount })
+	h.runOnLoop(h.server.observeOmissions)
+	brokers := unused.getMetadata(12).Brokers
+	knownbug.ExpectFailure(t, "omitted-broker-repeats-batches", "should have", func(t require.TestingT) { require.Len(t, brokers, testNodeCount) })
+}
+
 // To the server, a batch that was in transit during a refusal is one that was sent after it.
 func TestBatchInTransitWithoutASequenceDoesNotOvertakeARetry(t *testing.T) {
 	h := newHarness(t, Config{})
