@@ -140,13 +140,10 @@ func openFile(path string, flags int) (vfs.File, error) {
 	return osFile{file}, nil
 }
 
-// StartWrite implements vfs.BackgroundWriter.
-func (f osFile) StartWrite(data []byte, offset int64) (wait func() error) {
+// StartWrites implements vfs.BackgroundWriter.
+func (osFile) StartWrites(write func() error) (wait func() error) {
 	result := make(chan error, 1)
-	go func() {
-		_, err := f.WriteAt(data, offset)
-		result <- err
-	}()
+	go func() { result <- write() }()
 	return func() error { return <-result }
 }
 

@@ -28,21 +28,18 @@ func WriteSynced(file File, data []byte, offset int64) error {
 	return file.Sync()
 }
 
-// BackgroundWriter is a File that has a thread for StartWrite.
+// BackgroundWriter is a File that has a thread for StartWrites.
 type BackgroundWriter interface {
-	StartWrite(data []byte, offset int64) (wait func() error)
+	StartWrites(write func() error) (wait func() error)
 }
 
-// StartWrite starts a WriteAt. The caller must call wait once, and must not change data before it has returned.
-// A file that is no BackgroundWriter is written within wait.
-func StartWrite(file File, data []byte, offset int64) (wait func() error) {
+// StartWrites runs write, which writes to file, beside the caller. The caller must call wait once.
+// For a file that is no BackgroundWriter, write runs within wait.
+func StartWrites(file File, write func() error) (wait func() error) {
 	if background, canOverlap := file.(BackgroundWriter); canOverlap {
-		return background.StartWrite(data, offset)
+		return background.StartWrites(write)
 	}
-	return func() error {
-		_, err := file.WriteAt(data, offset)
-		return err
-	}
+	return write
 }
 
 // QueueWriter is the AsyncWriter for any File. It blocks a queue in place of the loop.

@@ -10,9 +10,13 @@ import (
 	"github.com/churnlog/churnlog/internal/core/storage/vfs"
 )
 
-const fileNameFormat = "%016x-%016x.wal"
+const (
+	fileNameFormat = "%016x-%016x.wal"
+	// minHeadBytes covers a frame's header, wherever that begins in the first page.
+	minHeadBytes = 2 * vfs.PageBytes
+)
 
-// zeros is the source of padding and preallocation. Nothing writes to it. Like every
+// zeros is the source of preallocation. Nothing writes to it. Like every
 // allocation above 32 KiB, it starts at a page boundary, which direct writes need.
 var zeros = make([]byte, fillStepBytes)
 
@@ -117,40 +121,30 @@ func (f *logFile) fitsBuffer(next *frame, buffer []byte) bool {
 	return next.getFrameBytes() <= int64(cap(buffer)-len(f.lastPage))
 }
 
-// prepareLastWrite encodes next as whole pages, and returns the write of the first ones, which fill at most head. It
-// writes the others itself, through overflow. Both capacities are at least two pages and a multiple of one,
-// except that overflow may be nil if the frame fits head.
+// prepareLastWrite encodes next as whole pages, and returns the write of the first ones, which are in head. If the frame
+// exceeds head, it writes the others itself, through overflow. Both capacities are at least two pages and a multiple
+// of one, except that overflow may be nil if the frame fits head.
 //
 // The header is written last, so that its checksum is computed from the copies, which are in the CPU's cache.
 func (f *logFile) prepareLastWrite(next *frame, head, overflow []byte) (data []byte, offset int64, err error) {
 	offset, end := f.offset-int64(len(f.lastPage)), f.offset+next.getFrameBytes()
+	paddedEnd := end + min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0)) // the next frame overwrites the padding
+	headEnd := paddedEnd
+	if !f.fitsBuffer(next, head) {
+		headEnd = offset + minHeadBytes
+	}
 	f.hasUnfinishedFrame = true
-	buffer, bufferOffset := append(head[:0], f.lastPage...)[:len(f.lastPage)+headerBytes], offset
-	checkedBytes, writes := len(buffer), overlappedWrites{file: f.File, memory: overflow}
-	finishBuffer := func(padding []byte) {
-		next.payloadChecksum = codec.ExtendChecksum(next.payloadChecksum, buffer[checkedBytes:])
-		if buffer = append(buffer, padding...); bufferOffset == offset {
-			head = buffer
-		} else {
-			writes.startWrite(buffer, bufferOffset)
+	head = head[:headEnd-offset]
+	payloadIndex := copy(head, f.lastPage) + headerBytes
+	encoder := payloadEncoder{parts: next.payload, partsOffset: f.offset + headerBytes, end: end}
+	payload := encoder.encodeRange(head[payloadIndex:], encoder.partsOffset)
+	lastPages := head[:payloadIndex+len(payload)]
+	if next.payloadChecksum = codec.Checksum(payload); headEnd < paddedEnd {
+		if next.payloadChecksum, lastPages, err = writeChunks(f.File, encoder, headEnd, paddedEnd, overflow, next.payloadChecksum); err != nil {
+			return nil, 0, err
 		}
 	}
-	for _, part := range next.payload {
-		for len(buffer)+len(part) > cap(buffer) {
-			part, buffer = part[copy(buffer[len(buffer):cap(buffer)], part):], buffer[:cap(buffer)]
-			finishBuffer(nil)
-			bufferOffset, checkedBytes = bufferOffset+int64(len(buffer)), 0
-			if buffer = writes.takeBuffer(); writes.err != nil {
-				return nil, 0, writes.finish()
-			}
-		}
-		buffer = append(buffer, part...)
-	}
-	f.nextLastPage = buffer[len(buffer)&^(vfs.PageBytes-1):]
-	finishBuffer(zeros[:min(-end&(vfs.PageBytes-1), max(f.sizeBytes-end, 0))]) // the next frame overwrites the padding
-	if err := writes.finish(); err != nil {
-		return nil, 0, err
-	}
+	f.nextLastPage = lastPages[len(lastPages)&^(vfs.PageBytes-1):]
 	appendHeader(head[:len(f.lastPage)], f.id.salt, next.frameHeader)
 	return head, offset, nil
 }
