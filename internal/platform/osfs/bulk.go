@@ -21,16 +21,17 @@ type bulkFS struct {
 	writebacks *writebackQueue
 }
 
-func (b bulkFS) Open(path string) (vfs.File, error) { return b.wrapFile(b.FS.Open(path)) }
+func (b bulkFS) Open(path string) (vfs.File, error) { return b.openFile(path, b.FS.Open) }
 func (b bulkFS) OpenOrCreate(path string) (vfs.File, error) {
-	return b.wrapFile(b.FS.OpenOrCreate(path))
+	return b.openFile(path, b.FS.OpenOrCreate)
 }
 
-func (b bulkFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+func (b bulkFS) openFile(path string, open func(string) (vfs.File, error)) (vfs.File, error) {
+	file, err := open(path)
 	if err != nil {
 		return nil, err
 	}
-	return &bulkFile{File: file, window: b.window, writebacks: b.writebacks, writeback: pendingWriteback{file: file.(writebackFile)}}, nil
+	return &bulkFile{File: file, window: b.window, writebacks: b.writebacks, shared: b.writebacks.openFiles.addDescriptor(path, file.(writebackFile))}, nil
 }
 
 func (b bulkFS) Remove(path string) error {
@@ -50,17 +51,17 @@ type bulkFile struct {
 	vfs.File
 	window        *iowindow.Window
 	writebacks    *writebackQueue
-	writeback     pendingWriteback
+	shared        *sharedFile
 	bypassesCache atomic.Bool
 }
 
 func (f *bulkFile) StartWriteback(offset, length int64) error {
-	return f.writebacks.addRange(&f.writeback, offset, offset+length)
+	return f.writebacks.addRange(&f.shared.writeback, offset, offset+length)
 }
 
 // DropCache spares the pages that wait for their writeback, because the kernel would start it.
 func (f *bulkFile) DropCache(offset, length int64) {
-	if start, isPending := f.writebacks.getStart(&f.writeback); !isPending {
+	if start, isPending := f.writebacks.getStart(&f.shared.writeback); !isPending {
 		f.File.DropCache(offset, length)
 	} else if offset < start {
 		f.File.DropCache(offset, min(cmp.Or(length, start), start-offset))
@@ -68,11 +69,13 @@ func (f *bulkFile) DropCache(offset, length int64) {
 }
 
 func (f *bulkFile) Sync() error {
-	return f.writebacks.syncFile(&f.writeback, func() error { return runMetadataStep(f.window, f.File.Sync) })
+	return f.writebacks.syncFile(&f.shared.writeback, func() error { return runMetadataStep(f.window, f.File.Sync) })
 }
 
 func (f *bulkFile) Close() error {
-	f.writebacks.cancelRange(&f.writeback)
+	if wasLast := f.shared.removeDescriptor(f.File.(writebackFile)); wasLast {
+		f.writebacks.cancelRange(&f.shared.writeback)
+	}
 	return f.File.Close()
 }
 

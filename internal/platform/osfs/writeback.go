@@ -43,8 +43,9 @@ type pendingWriteback struct {
 // so the kernel alone would queue a second's appends at once; see journal/disk-scheduling.md.
 // It is safe for concurrent use.
 type writebackQueue struct {
-	window *iowindow.Window
-	added  wakeup.Signal
+	window    *iowindow.Window
+	added     wakeup.Signal
+	openFiles sharedFiles
 
 	mutex         sync.Mutex
 	files         deque.Deque[*pendingWriteback]
@@ -172,12 +173,14 @@ func (q *writebackQueue) runStep(pending *pendingWriteback) {
 func (q *writebackQueue) writeRange(file writebackFile, offset, length int64) {
 	q.stepMutex.RLock()
 	defer q.stepMutex.RUnlock()
-	// Any other error than a system call's means that the file has been closed.
-	if err := file.finishWriteback(offset, length); errors.As(err, new(syscall.Errno)) {
+	if err := file.finishWriteback(offset, length); isSystemError(err) {
 		failure := fmt.Errorf("%w: %s", errWriteback, err.Error())
 		q.failure.CompareAndSwap(nil, &failure)
 	}
 }
+
+// isSystemError reports whether a system call has failed. Any other error means that the descriptor has been closed.
+func isSystemError(err error) bool { return errors.As(err, new(syscall.Errno)) }
 
 func (q *writebackQueue) getFailure() error {
 	if failure := q.failure.Load(); failure != nil {
