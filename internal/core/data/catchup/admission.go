@@ -13,6 +13,9 @@ const (
 	// reservedBytesPerSecond copies 10 GB in 40 s. That leaves a third of the guaranteed 60 s
 	// for the join, stalls and membership changes.
 	reservedBytesPerSecond = 250e6
+	// A copy with only a part of that rate still reserves minAppendRateFactor times the append rate of its group.
+	// Its rounds would otherwise not shrink, and the leader would throttle the producers of a hot partition.
+	minAppendRateFactor = 3
 	// smallGapChunks is the largest gap that needs no admission.
 	smallGapChunks = 4
 	// A chunk is in flight from its request until it is written. These two bound the chunks in
@@ -152,6 +155,9 @@ func (s *Service) getReservedRate() (bytesPerSecond float64) {
 	var tailFraction float64
 	var tailBytes int64
 	for _, t := range s.transfers {
+		if t.round != nil && t.policy.Priority != pacing.PriorityBalance {
+			bytesPerSecond = max(bytesPerSecond, min(minAppendRateFactor*float64(t.round.manifest.AppendBytesPerSecond), reservedBytesPerSecond))
+		}
 		if t.policy.IsShortTail {
 			tailFraction, tailBytes = max(tailFraction, t.policy.ReservedFraction), tailBytes+t.largestGapBytes
 		} else {

@@ -52,6 +52,8 @@ type manifest struct {
 	MachineState []byte              `cbor:"3,keyasint"`
 	// LoadBytes is the source's Replicas.GetLoadBytes.
 	LoadBytes int64 `cbor:"4,keyasint,omitempty"`
+	// AppendBytesPerSecond is that of the Capture.
+	AppendBytesPerSecond int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // response is one frame from a source to a receiver. Responses may be out of order.

@@ -24,7 +24,7 @@ func (s *session) serveManifest(request sourceRequest) {
 		return
 	}
 	s.respondFromDisk(request, func() ([]byte, error) {
-		return codec.Marshal(manifest{capture.Checkpoint, capture.Snapshot.Files(), capture.Snapshot.State(), loadBytes}), nil
+		return codec.Marshal(manifest{capture.Checkpoint, capture.Snapshot.Files(), capture.Snapshot.State(), loadBytes, capture.AppendBytesPerSecond}), nil
 	})
 }
 

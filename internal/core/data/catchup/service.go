@@ -43,6 +43,8 @@ const (
 type Capture struct {
 	Checkpoint raft.Checkpoint
 	Snapshot   statemachine.Snapshot
+	// AppendBytesPerSecond is the recent rate of the group.
+	AppendBytesPerSecond int64
 }
 
 // Replicas gives access to the local replicas that other nodes copy from.

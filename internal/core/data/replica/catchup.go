@@ -122,7 +122,9 @@ func (h *Host) CaptureSnapshot(groupID identity.GroupID, replicaID identity.Repl
 	if err != nil {
 		return catchup.Capture{}, err
 	}
-	return catchup.Capture{Checkpoint: r.group.CaptureState().Checkpoint, Snapshot: r.machine.TakeSnapshot()}, nil
+	return catchup.Capture{
+		Checkpoint: r.group.CaptureState().Checkpoint, Snapshot: r.machine.TakeSnapshot(), AppendBytesPerSecond: r.throttle.GetAppliedRate(),
+	}, nil
 }
 
 // GetMachine returns the machine of a replica, for reading its files.
