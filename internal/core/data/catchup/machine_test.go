@@ -147,6 +147,7 @@ func (r testReplicas) CaptureSnapshot(groupID identity.GroupID, replicaID identi
 }
 
 func (testReplicas) ObserveTransfer(bool) bool { return false }
+func (testReplicas) IsStalling() bool          { return false }
 func (testReplicas) GetLoadBytes() int64       { return 0 }
 
 // loadedReplicas is a Replicas with a load.

@@ -43,3 +43,26 @@ func TestSharedReservationExceedsTheAppendRateOfItsGroup(t *testing.T) {
 		require.InEpsilon(t, test.expectedRate, c.receiver.GetStats().ReservedBytesPerSecond, 0.001, name)
 	}
 }
+
+type stallingReplicas struct{ Replicas }
+
+func (stallingReplicas) IsStalling() bool { return true }
+
+func TestCopyStaysAtItsReservedRateWhileItsReceiverOrItsSourcesStall(t *testing.T) {
+	const reservedChunksPerSecond, duration = 50, 4 * time.Second
+	countChunks := func(stallingIDs ...identity.NodeID) int64 {
+		c := newTestCluster(t, 1)
+		fraction := reservedChunksPerSecond * testChunkBytes / reservedBytesPerSecond
+		c.receiver.config.ListPolicies = repeatPolicy(pacing.Policy{Priority: pacing.PriorityPlanned, ReservedFraction: fraction})
+		for _, nodeID := range stallingIDs {
+			c.nodes[nodeID].config.Replicas = stallingReplicas{c.nodes[nodeID].config.Replicas}
+		}
+		c.addGroup(2, 4000*testChunkBytes).startTransfer()
+		c.RunFor(duration)
+		return c.getReceivedBytes() / testChunkBytes
+	}
+	reservedCount := reservedChunksPerSecond * duration.Seconds()
+	require.Greater(t, float64(countChunks()), 3*reservedCount)
+	require.InEpsilon(t, reservedCount, countChunks(receiverID), 0.1)
+	require.InEpsilon(t, reservedCount, countChunks(firstFollowerID, secondFollowerID), 0.1)
+}

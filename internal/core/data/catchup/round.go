@@ -176,7 +176,7 @@ func (r *round) writeChunk(arrived *chunk) {
 	t.progress.recordChunk(arrived.SizeBytes, t.getTime())
 	t.service.silence.recordChunk(arrived.SizeBytes)
 	t.sampleRate()
-	delaysLocalAppends := t.service.config.Replicas.ObserveTransfer(t.service.admission.ExceedsReservation()) || t.service.config.Disk.HasSlowCommits()
+	delaysLocalAppends := t.service.config.observeChunk(t.service.admission.ExceedsReservation())
 	t.service.admission.RecordTransfer(arrived.SizeBytes, delaysLocalAppends || arrived.result.delaysAppends)
 	if last := r.lastWrite; last != nil && t.disk.isLastWaiting(&last.diskTask) && last.canAppend(arrived) {
 		last.chunks = append(last.chunks, arrived)

@@ -61,7 +61,7 @@ func (s *session) respondFromDisk(request sourceRequest, readBody func() ([]byte
 			result.body = body
 		}
 		if err == nil && request.Range != nil {
-			result.delaysAppends = s.server.config.Replicas.ObserveTransfer(!request.IsReserved) || s.server.config.Disk.HasSlowCommits()
+			result.delaysAppends = s.server.config.observeChunk(!request.IsReserved)
 			s.server.stats.SentBytes += uint64(len(body))
 		}
 		s.sendResponse(result)

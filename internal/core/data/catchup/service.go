@@ -53,6 +53,8 @@ type Replicas interface {
 	GetMachine(identity.GroupID, identity.ReplicaID) (statemachine.Machine, error)
 	// ObserveTransfer is called for each chunk, and reports whether copies delay the node's clients.
 	ObserveTransfer(exceedsReservation bool) (delaysAppends bool)
+	// IsStalling reports whether the machine does not run the node in time.
+	IsStalling() bool
 	// GetLoadBytes is pacing.Meter.GetLoadBytes.
 	GetLoadBytes() int64
 }
@@ -92,6 +94,12 @@ type Config struct {
 	// small gap are multiples of it. The default and maximum is 1 MiB; a simulation
 	// lowers it to exercise all of those with little data.
 	ChunkBytes int64
+}
+
+// observeChunk reports whether copies delay the appends of this node. One that stalls has handed over
+// its leaders, and so measures no append, but the quorums of its groups may still wait for it.
+func (c *Config) observeChunk(exceedsReservation bool) (delaysAppends bool) {
+	return c.Replicas.ObserveTransfer(exceedsReservation) || c.Replicas.IsStalling() || c.Disk.HasSlowCommits()
 }
 
 // Stats holds the gauges and counters of a Service.
