@@ -9,13 +9,20 @@ import (
 const (
 	// balanceFraction is the ReservedFraction of pacing.PriorityBalance.
 	balanceFraction = 1.0 / 6
+	// A receiver of a drain reserves at most the share of one among minDrainTargetCount. It leads partitions, and
+	// the last one would otherwise inherit the whole rate.
+	minDrainTargetCount = 2
+	// Up to one node in nodesPerUnpacedDrain drains at the whole rate. More share that of so many, down to
+	// minDrainFraction each, because their copies reach most nodes. See journal/drain-pacing.md.
+	nodesPerUnpacedDrain = 20
+	minDrainFraction     = 0.6
 	// maxShortTailCount is below the limit on the open moves to a node. With more, their size does not tell how much is left to copy.
 	maxShortTailCount = 48
 )
 
 // ListCopyPolicies returns, for each of groupIDs, the policy by which the node receiverID copies it.
 func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity.NodeID, isLive func(identity.NodeID) bool) []pacing.Policy {
-	policies, targetCounts := make([]pacing.Policy, len(groupIDs)), map[identity.NodeID]int{}
+	policies, sharedFractions := make([]pacing.Policy, len(groupIDs)), map[identity.NodeID]float64{}
 	hasFewMoves := v.Settings.RemoteStore.IsSet() && v.hasAtMostMoves(receiverID, maxShortTailCount)
 	for index, groupID := range groupIDs {
 		group, _ := v.GetGroup(groupID)
@@ -35,10 +42,10 @@ func (v *View) ListCopyPolicies(groupIDs []identity.GroupID, receiverID identity
 			policy.Priority = pacing.PriorityBalance
 		case group.MoveReason == ReasonEvacuate, group.MoveReason == ReasonRepair:
 			// The nodes that take over the replicas of another share one rate, because they serve clients meanwhile.
-			if targetCounts[leavingID] == 0 {
-				targetCounts[leavingID] = v.countMoveTargets(leavingID)
+			if sharedFractions[leavingID] == 0 {
+				sharedFractions[leavingID] = v.computeSharedFraction(leavingID, group.MoveReason == ReasonEvacuate && isLive(leavingID))
 			}
-			policy.ReservedFraction /= float64(targetCounts[leavingID])
+			policy.ReservedFraction = sharedFractions[leavingID]
 		}
 		topic, _ := v.GetTopicByID(group.TopicID)
 		policy.IsShortTail = hasFewMoves && policy.Priority == pacing.PriorityPlanned && topic.Settings.Remote.IsEnabled
@@ -54,6 +61,22 @@ func (v *View) hasAtMostMoves(nodeID identity.NodeID, maxCount int) bool {
 		}
 	}
 	return true
+}
+
+// computeSharedFraction returns the ReservedFraction of each node that takes over replicas of leavingID.
+func (v *View) computeSharedFraction(leavingID identity.NodeID, isPlanned bool) float64 {
+	targetCount := v.countMoveTargets(leavingID)
+	if !isPlanned {
+		return 1 / float64(targetCount)
+	}
+	var nodeCount, drainCount float64
+	for node := range v.Nodes() {
+		if nodeCount++; node.State != NodeActive && v.CountReplicas(node.ID) > 0 {
+			drainCount++
+		}
+	}
+	unpacedCount := max(nodeCount/nodesPerUnpacedDrain, 1)
+	return max(unpacedCount/max(drainCount, unpacedCount), minDrainFraction) / float64(max(targetCount, minDrainTargetCount))
 }
 
 // countMoveTargets returns the number of nodes to which open moves take the replicas of sourceID.

@@ -66,3 +66,35 @@ func TestOnlyAFewCopiesWithRemoteStorageAreShortTails(t *testing.T) {
 		require.Equal(t, index < maxShortTailCount, policies[0].IsShortTail)
 	}
 }
+
+func TestDrainsArePacedWhenManyNodesLeaveOrOneTargetRemains(t *testing.T) {
+	const nodeCount = 3 * nodesPerUnpacedDrain
+	for name, test := range map[string]struct {
+		drainCount, targetCount identity.NodeID
+		isDown                  bool
+		expectedFraction        float64
+	}{
+		"one drain":                {drainCount: 1, targetCount: 4, expectedFraction: 1.0 / 4},
+		"its last target":          {drainCount: 1, targetCount: 1, expectedFraction: 1.0 / 2},
+		"a twentieth of the nodes": {drainCount: 3, targetCount: 4, expectedFraction: 1.0 / 4},
+		"one more":                 {drainCount: 4, targetCount: 4, expectedFraction: 0.75 / 4},
+		"a tenth":                  {drainCount: 6, targetCount: 4, expectedFraction: 0.6 / 4},
+		"a node that is down":      {drainCount: 6, targetCount: 1, isDown: true, expectedFraction: 1},
+	} {
+		f := newFixture(t, nodeCount)
+		f.ClusterVersion = version.V3
+		f.mustApply(f.newCreateTopic("others", []identity.NodeID{2, 3, 4, 5, 6}))
+		f.mustApply(f.newCreateTopic("events", slices.Repeat([][]identity.NodeID{{1, 11, 12, 13, 14}}, int(test.targetCount))...))
+		f.mustApply(newSetState(nodeCount, NodeDraining)) // it is empty, and so does not count
+		for index := range test.drainCount {
+			f.mustApply(newSetState(1+index, NodeDraining))
+		}
+		for index := range test.targetCount {
+			groupID := identity.GroupID(3 + index)
+			f.mustApply(newReport(groupID, 0, raft.MoveOpen))
+			f.mustApply(Operation{OpenMove: &OpenMove{GroupID: groupID, Remove: 1, Add: 20 + index, Reason: ReasonEvacuate}})
+		}
+		isLive := func(nodeID identity.NodeID) bool { return nodeID != 1 || !test.isDown }
+		require.InEpsilon(t, test.expectedFraction, f.ListCopyPolicies([]identity.GroupID{3}, 20, isLive)[0].ReservedFraction, 1e-9, name)
+	}
+}
