@@ -37,6 +37,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Bulk work and the queue of the disk](disk-scheduling.md)
 - [Refills on receivers that lack CPU time](starved-receivers.md)
 - [Pacing background work by the tail](pacing-by-the-tail.md)
+- [Bursts of writeback, and what the one disk can carry](writeback-bursts.md)
 - [Stalls on one machine, and cold reads](cold-reads.md)
 - [Full disks](full-disks.md)
 - [Retention](retention.md)
@@ -57,6 +58,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Leaders that follow measured stalls](stalled-leaders.md)
 - [Handovers of thousands of leaders](mass-handovers.md)
 - [One copy per rebuild](one-copy-per-rebuild.md)
+- [Pacing the drains of a tenth of the nodes](drain-pacing.md)
 - [Repair by risk, and a default replica count that grows](repair-by-risk.md)
 - [Catch-up by pulling files](catch-up.md)
 - [One policy for background transfers](background-transfers.md)
