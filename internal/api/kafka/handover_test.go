@@ -161,6 +161,8 @@ func (h *harness) startMigration() {
 		cancel()
 		<-finished
 	})
+	// An earlier dial would add a connection to the server.
+	h.waitUntil("the server accepts no connection", func() bool { return h.servedListenerCount.Load() == 0 })
 	h.waitUntil("the listener is closed", func() bool {
 		socket, err := net.Dial("tcp", h.address)
 		return err != nil || socket.Close() != nil

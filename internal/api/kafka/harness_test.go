@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,6 +86,8 @@ type harness struct {
 	pauseMutex sync.Mutex
 	cluster    *fakeCluster
 	replicas   *fakeReplicas
+	// servedListenerCount is the number of calls of Serve that have not returned.
+	servedListenerCount atomic.Int64
 }
 
 // newHarness starts a server with the limits of config. Its cleanup checks that the
@@ -116,7 +119,11 @@ func newHarness(t testing.TB, config Config) *harness {
 	h.server = NewServer(config)
 	var serving errgroup.Group
 	for _, listener := range listeners {
-		serving.Go(func() error { return h.server.Serve(listener) })
+		h.servedListenerCount.Add(1)
+		serving.Go(func() error {
+			defer h.servedListenerCount.Add(-1)
+			return h.server.Serve(listener)
+		})
 	}
 
 	t.Cleanup(func() {

@@ -213,6 +213,7 @@ func TestOnlyOneRequestWaitsForSilentController(t *testing.T) {
 	for range 10 {
 		requireCode(t, kerr.LeaderNotAvailable, client.getMetadata(12, "absent").Topics[0].ErrorCode)
 	}
+	h.runOnLoop(func() {}) // no response waits for the probe, which is a task of the core loop
 	h.cluster.updateState(func(state *clusterState) {
 		require.Equal(t, 2, state.syncCount, "one timeout and one probe")
 		state.isControllerSilent = false
