@@ -113,7 +113,7 @@ func (w *remoteWorkload) hasRetainedOffsets(key objectstore.SegmentKey) bool {
 }
 
 func (w *remoteWorkload) checkDeletion(key string) {
-	if parsed, isSegment := objectstore.ParseSegmentKey(key); isSegment {
+	if parsed, isSegment := objectstore.ParseSegmentKey(key); isSegment && parsed.ClusterID == w.simulation.view.ClusterID {
 		if w.simulation.addCount(countObjectDeletion); w.hasRetainedOffsets(parsed) {
 			reportViolation(checkRemote, "%s was deleted although its offsets are retained", key)
 		}
@@ -210,6 +210,7 @@ func (w *remoteWorkload) checkFinalState() {
 		w.hasCollected = true
 		w.checkReplay()
 		w.checkCollection()
+		w.simulation.checkConvergence()
 	}
 }
 
@@ -266,5 +267,4 @@ func (w *remoteWorkload) checkCollection() {
 		}
 		return nil
 	})
-	s.checkConvergence()
 }

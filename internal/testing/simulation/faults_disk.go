@@ -53,6 +53,7 @@ func (m *machine) interceptOperation(operation vfstest.Operation, path string) (
 			err = t.fire(operation, path)
 		}
 	}
+	m.checkFileChange(operation, path)
 	if operation == vfstest.OperationSync || operation == vfstest.OperationSyncDirectory {
 		m.disk.hasUnreadSync = true
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/data/replica"
@@ -18,7 +19,10 @@ var countDrillRecovery = newCounter("path.drill_recovered")
 type drill struct {
 	joinHostName string
 	machines     []*machine
+	hostNames    []string // of machines
 	hasRecovered bool
+	// mayDeleteSegments lets its garbage collection reach the object store of the original cluster.
+	mayDeleteSegments bool
 }
 
 // injectDrill copies all running members, or most of them. They may be unable to reach their
@@ -31,31 +35,39 @@ func injectDrill(m *machine, record func()) {
 	record()
 	d := &drill{joinHostName: drillHostPrefix + s.issueName()}
 	s.drill = d
-	var hostNames []string
 	copiedFraction, isolationTime := chooseOne(s.random, 1, 1, 0.7), drawDuration(s.random, maxFaultDuration)+chooseOne(s.random, 0, maxFaultDuration)
 	for _, p := range s.listProcesses() {
 		if p.machine.disk.readIdentity().NodeID == 0 || !drawBool(s.random, copiedFraction) {
 			continue
 		}
-		duplicate := &machine{simulation: s, name: p.machine.name, zone: p.machine.zone, hostName: drillHostPrefix + s.issueName(), disk: newDisk()}
-		duplicate.disk.Restore(p.machine.disk.Backup(dataDirectory))
-		d.machines, hostNames = append(d.machines, duplicate), append(hostNames, duplicate.hostName)
-		for _, other := range s.machines {
-			to := other.hostName
-			s.fabric.Block(duplicate.hostName, to)
-			s.simulator.Schedule(isolationTime, func() { s.fabric.Unblock(duplicate.hostName, to) })
-		}
+		duplicate := d.addCopy(p.machine, isolationTime)
 		for range drawInt(s.random, 1, 3) {
 			s.simulator.Schedule(s.drawFaultDuration(), func() { d.restartMachine(duplicate) })
 		}
 	}
-	s.fabric.SetAlias(d.joinHostName, hostNames...)
-	s.simulator.Schedule(2*maxFaultDuration, func() {
-		for _, duplicate := range d.machines {
-			duplicate.killProcess()
-		}
-		s.drill = nil
-	})
+	s.simulator.Schedule(2*maxFaultDuration, s.endDrill)
+}
+
+// addCopy returns a machine without a process, which cannot reach the original cluster for isolationTime.
+func (d *drill) addCopy(original *machine, isolationTime time.Duration) *machine {
+	s := original.simulation
+	duplicate := &machine{simulation: s, name: original.name, zone: original.zone, hostName: drillHostPrefix + s.issueName(), disk: newDisk()}
+	duplicate.disk.Restore(original.disk.Backup(dataDirectory))
+	d.machines, d.hostNames = append(d.machines, duplicate), append(d.hostNames, duplicate.hostName)
+	s.fabric.SetAlias(d.joinHostName, d.hostNames...)
+	for _, other := range s.machines {
+		to := other.hostName
+		s.fabric.Block(duplicate.hostName, to)
+		s.simulator.Schedule(isolationTime, func() { s.fabric.Unblock(duplicate.hostName, to) })
+	}
+	return duplicate
+}
+
+func (s *simulation) endDrill() {
+	for _, duplicate := range s.drill.machines {
+		duplicate.killProcess()
+	}
+	s.drill = nil
 }
 
 func (d *drill) restartMachine(m *machine) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/identity"
+	"github.com/churnlog/churnlog/internal/base/version"
 	"github.com/churnlog/churnlog/internal/core"
 	"github.com/churnlog/churnlog/internal/core/control/controller"
 	"github.com/churnlog/churnlog/internal/core/control/metadata"
@@ -21,9 +22,10 @@ import (
 )
 
 const (
-	remoteStorageProbability = 0.3
-	remoteOperatorInterval   = 300 * time.Millisecond
-	storeFaultInterval       = 2 * time.Second
+	remoteStorageProbability   = 0.3
+	previousReleaseProbability = 0.2
+	remoteOperatorInterval     = 300 * time.Millisecond
+	storeFaultInterval         = 2 * time.Second
 )
 
 var (
@@ -31,11 +33,12 @@ var (
 	countWrongStore  = newCounter("fault.wrong_object_store")
 	countFlakyStore  = newCounter("fault.flaky_object_store")
 
+	storeLocation  = objectstore.Location{URL: "file:///store"}
 	errStoreOutage = fmt.Errorf("%w: injected outage", objectstore.ErrUnavailable)
 )
 
 // remoteWorkload gives the cluster a faulty object store, which drills share, and enables it for topics.
-// check_remote.go has its checks.
+// The files check_remote*.go have its checks.
 type remoteWorkload struct {
 	baseWorkload
 	random   *rand.Rand
@@ -49,6 +52,8 @@ type remoteWorkload struct {
 	localStartOffsets map[identity.GroupID]int64
 	checkedIndexes    map[segment.RemoteObject]bool
 	hasCollected      bool
+	// runsPreviousRelease makes the founder create a cluster of version 3.
+	runsPreviousRelease bool
 }
 
 func newRemoteWorkload(s *simulation) workload {
@@ -67,7 +72,8 @@ func newRemoteWorkload(s *simulation) workload {
 	}
 	w.limits.CacheBytes = w.limits.ChunkBytes * chooseOne[int64](random, 4, 128)
 	w.limits.SummaryChildCount = chooseOne(s.newRandomStream("index objects"), 2, 2, 3, 8)
-	w.memory.OnDelete = w.checkDeletion
+	w.runsPreviousRelease = drawBool(s.newRandomStream("previous release"), previousReleaseProbability)
+	w.memory.OnDelete, s.remote = w.checkDeletion, w
 	return w
 }
 
@@ -85,15 +91,21 @@ func (w *remoteWorkload) getBackend(m *machine) *objectstoretest.Faulty {
 
 func (w *remoteWorkload) configureProcess(p *process, environment *core.Environment, config *core.Config) {
 	var backend objectstore.Backend = w.getBackend(p.machine)
-	if strings.HasPrefix(p.machine.hostName, drillHostPrefix) {
+	switch {
+	case !strings.HasPrefix(p.machine.hostName, drillHostPrefix):
+		backend = checkedBackend{backend, w}
+	case !w.simulation.drill.mayDeleteSegments:
 		backend = drillBackend{backend}
+	}
+	if w.runsPreviousRelease && p.machine == w.simulation.machines[0] {
+		config.Versions = version.Range{Min: version.Supported.Min, Max: version.V3}
 	}
 	config.RemoteLimits = w.limits
 	environment.OpenObjectStore = func(objectstore.Location) (objectstore.Backend, error) { return backend, nil }
 }
 
 // drillBackend deletes no segment. A drill detects its original only if that reaches the store within the
-// deletion delay, which the faults of a run can prevent. The tests of package remote cover the detection.
+// deletion delay, which the faults of a run can prevent. lifecycle.runCopy has no such faults.
 type drillBackend struct{ objectstore.Backend }
 
 func (b drillBackend) DeleteObjects(ctx context.Context, keys []string) error {
@@ -126,7 +138,7 @@ func (w *remoteWorkload) runOperatorStep() {
 	case !store.IsSet() || store.DeletionDelay != w.deletionDelay:
 		change := remoteadmin.StoreChange{DeletionDelay: new(w.deletionDelay)}
 		if !store.IsSet() {
-			change.Location = objectstore.Location{URL: "file:///store"}
+			change.Location = storeLocation
 		}
 		w.server = p
 		p.postTask(func() { p.RemoteAdmin.SetStore(change, finish) })

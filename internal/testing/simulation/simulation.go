@@ -76,6 +76,8 @@ type simulation struct {
 	consumerGroups []*consumerGroup
 	// transactions is nil in a run without them.
 	transactions *transactionWorkload
+	// remote is nil in a run without remote storage.
+	remote *remoteWorkload
 
 	// view is the committed metadata, which may be newer than that of every node.
 	view      *metadata.View
@@ -151,6 +153,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	}()
 	s.logger.Info("scenario", "settings", fmt.Sprintf("%+v", s.scenario))
 	s.createCluster()
+	s.checkUpgradeForRemoteStorage()
 	s.startOperator()
 	for _, w := range s.workloads {
 		w.start()
@@ -165,6 +168,7 @@ func (s *simulation) runPhases() (violation *Violation) {
 	s.checkLastingFault()
 	s.checkShutdown()
 	s.checkRebuildCampaign()
+	s.checkRemoteLifecycle()
 	return nil
 }
 

@@ -31,6 +31,7 @@ func TestFixedSeedsPassEveryCheck(t *testing.T) {
 	for _, covered := range []counter{
 		countAcknowledgement, countVersion2Append, countRetention, countAbandonedRequest, countSettingsChange, countIsolatedQuorum,
 		countUpload, countObjectDeletion, countRemoteRead, countRemoteLookup, countRewrite, countChunkedRewrite, countCompactedTable,
+		countUpgrade, countMark, countUnlink, countRacingRead, countPinnedRead, countForkRead,
 		countAcquisition, countEpochCommit, countStaleEpoch, countMemberEviction, countGroupConversion, countDelayedHeartbeat,
 		countIdleRead, countLostIdleRead, countReassignment,
 		countCommittedTransaction, countAbortedTransaction, countDelayedEnd, countFencedWorker, countRolledAbortRead,
