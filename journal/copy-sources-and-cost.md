@@ -51,3 +51,17 @@ What stands in the way:
 
 A later profile, of 1.05 GB on a saturated machine, had 3.3 and 2.6 CPU seconds per GB and no single large part. The monitor thread had 10% of the sender and 15% of the receiver, all copies in user space
 12% of each, and verification 15% of the sender. Asynchronous bulk I/O and one copy less would thus save a fifth, and still miss the aim. Neither was built.
+
+### Without the two largest parts
+
+Two throwaway builds bound what removing them could gain. One node copied 1 GB to another as above, in three alternating rounds at a load average of 80. Root raised the timer slack of the monitor thread to 5 ms, which nearly stops it.
+
+| CPU seconds per GB | Sender | Receiver |
+| --- | --- | --- |
+| Reference, after each of the nine runs | 1.20 to 1.61, median 1.42 | 1.31 to 1.68, median 1.51 |
+| Unchanged | 2.48, 2.66, 3.09 | 2.08, 2.17, 2.20 |
+| Without the monitor thread | 2.43, 2.45, 2.44 | 1.78, 1.72, 1.70 |
+| Also without the verification of batches | 2.25, 2.16, 2.55 | 1.69, 1.68, 2.06 |
+
+The medians are 1.9 and 1.4 times the reference. The receiver would meet the aim without the monitor thread, at 1.15. But that thread also takes processors back from blocked system calls, so the loop of a two-core node would wait
+for that slack. The sender stays at 1.6 times without both.

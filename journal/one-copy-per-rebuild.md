@@ -99,6 +99,22 @@ Twelve nodes in three zones held 50 MB each, under default franz-go clients that
 The aim of 1.1 is out of reach of a short campaign. The first drain of a zone has no successor, so n rebuilds in it copy at least (n + 1) / n times their data, which is 1.25 here. That drain also enlarges the nodes that are rebuilt next.
 Joining a spare node before the first drain avoids both: `TestRefillDelayKeepsANewNodeEmptyForTheNextDrain` shows it receive exactly the leaving node's replicas.
 
+## Two more attempts without a delay
+
+`BenchmarkTimedRebuilds` rebuilds 120 nodes of 8 GB, four at a time. Each cell has the copies per byte and the mean peers, for 1 s and for 10 s between a join and the next drain.
+
+| Variant | Zones in turn | Zone by zone |
+| --- | --- | --- |
+| **Default** | 1.33, 22; 1.46, 24 | 1.18, 15; 1.42, 25 |
+| A successor also aborts the moves that are past half | 1.34, 21; 1.48, 23 | 1.17, 13; 1.41, 24 |
+| A refill takes from the oldest nodes, which a campaign drains next, instead of restoring a copyset | 1.39, 23; 1.60, 27 | 1.24, 17; 1.57, 29 |
+
+Neither is kept. **What stands in the way of 1.1 is the schedule of the operator.** With k rebuilds at a time, the first k drains of a zone have no successor and its last k refills no drain, so n rebuilds copy about (n + k) / n times their data.
+That is 1.10 for a zone of 40 with four at a time. For the short campaigns on 120 machines it is 1.5 and 2, and those measured [1.48 and 1.78](brief-setup-beside-kafka.md#answers). The rest is what a new node copies before the next drain begins,
+and it cannot wait for that by default: some refills already take longer than the guarantee allows.
+
+The single copy also has a price. A drain with a successor runs at that node's rate, and one on 120 machines took 73 s instead of 25 behind a starved successor.
+
 ## Details: One copy per rebuild
 
 A node *refills* from when it is a fifth below the mean replica count of its zone until its last incoming move closes. It first gets the replicas with the
