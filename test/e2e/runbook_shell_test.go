@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -20,9 +21,16 @@ import (
 	"github.com/churnlog/churnlog/internal/tool/devcluster"
 )
 
-// mockProgram passes its arguments to a URL, prints the response, and fails on an HTTP error.
-const mockProgram = `#!/bin/sh
-exec curl --silent --noproxy '*' --fail-with-body --data-raw "$*" %s
+// mockProgram posts its name and arguments to a port of 127.0.0.1, prints the response, and fails on an HTTP error.
+const mockProgram = `#!/usr/bin/env bash
+set -e
+body="$*"
+exec 3<>/dev/tcp/127.0.0.1/%d
+printf 'POST /%%s HTTP/1.0\r\nContent-Length: %%d\r\n\r\n%%s' "${0##*/}" "${#body}" "$body" >&3
+read -r _ status _ <&3
+while read -r header && [ "$header" != $'\r' ]; do :; done <&3
+cat <&3
+[ "$status" = 200 ]
 `
 
 // runbookShell runs the command blocks of the manual, unchanged, against a secured cluster
@@ -38,7 +46,7 @@ type runbookShell struct {
 	machineLocks  sync.Map // a *sync.Mutex for each host name
 	mockDirectory string
 	mockRoutes    *http.ServeMux
-	mockURL       string
+	mockPort      int
 }
 
 // startRunbookShell starts a cluster with 12 partitions of 3 replicas. configure, if
@@ -56,7 +64,7 @@ func startRunbookShell(t *testing.T, nodeCount int, configure func(index int, no
 	}
 	server := httptest.NewServer(s.mockRoutes)
 	t.Cleanup(server.Close)
-	s.mockURL = server.URL
+	s.mockPort = server.Listener.Addr().(*net.TCPAddr).Port
 	s.addMockProgram("ssh", s.runRemoteCommand)
 	return s
 }
@@ -73,7 +81,7 @@ func (s *runbookShell) addMockProgram(name string, run func(arguments []string) 
 			http.Error(writer, fmt.Sprintf("%s %s: %v", name, arguments, err), http.StatusInternalServerError)
 		}
 	})
-	writeScript(s.t, filepath.Join(s.mockDirectory, name), fmt.Sprintf(mockProgram, s.mockURL+"/"+name))
+	writeScript(s.t, filepath.Join(s.mockDirectory, name), fmt.Sprintf(mockProgram, s.mockPort))
 }
 
 // requireScript runs script in s.directory, with further variables as NAME=VALUE. It
@@ -90,7 +98,7 @@ func (s *runbookShell) runScript(ctx context.Context, directory, script string, 
 	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	command.Dir = directory
 	command.Env = append([]string{
-		"PATH=" + strings.Join([]string{s.mockDirectory, filepath.Dir(binaryPath), os.Getenv("PATH")}, ":"),
+		"PATH=" + strings.Join([]string{s.mockDirectory, filepath.Dir(binaryPath), os.Getenv("PATH"), fallbackDirectory}, ":"),
 		"CHURNLOG_ADMIN=" + strings.Join(s.ListAdminAddresses(), ","),
 		"CHURNLOG_BROKERS=" + strings.Join(s.ListKafkaAddresses(), ","),
 		"CHURNLOG_SECRET_FILE=" + s.secretFile,
