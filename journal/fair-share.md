@@ -51,6 +51,29 @@ leader change. A new connection to an overloaded node now starts at 64 KiB and d
 **Disks are not divided.** In `make test-volumes`, an unthrottled producer brought all disks to 93% or more. The slowest 1% of another topic's appends spent 49 ms in a node, but its p99 was 362 ms at the client,
 and its worst delay 0.8, 1.2 and 6.4 s in three runs. The cause is probably the disk limit, which refuses every topic of a node, and the client's backoff.
 
+## A capacity that changes
+
+The capacity was measured once, when a limit started. The model had a constant one, and so showed none of the failures above. With a varying one it showed two:
+
+- A limit above the capacity drains no queue, so its review ended it. That follows a slower disk, and a first burst that has only filled buffers.
+- The next limit then started from the capacity of the slowdown, and rose by 4% a second.
+
+A limit now takes a new capacity once the latency has risen for three saturated intervals in which the node finished less than that limit. A longer delay per request raises the latency only once, so it is still left to the review.
+Below the minimum for the first capacity, the limit rises by 5% per interval.
+
+The table has a quiet user beside another's overload: the p90 and p99 in ms and the utilization, over 20 s, for the worst of three seeds.
+
+| Capacity | Before | New capacities alone | And the faster rise |
+| --- | --- | --- | --- |
+| Constant | 10, 13; 0.76 | The same | The same |
+| 2.5 times for the first 1.5 s | 431, 929; 0.75 | 10, 12; 0.74 | 17, 27; 0.89 |
+| Falls to a quarter | 1,075, 2,481; 0.59 | 17, 512; 0.50 | 18, 512; 0.50 |
+| 0.3 to 1, changing every 1 to 4 s | 1,026, 2,255; 0.51 | 13, 318; 0.51 | 15, 318; 0.77 |
+| One slowdown, which queues 3 s of work | 1,164, 2,809; 0.11 | 1,007, 2,679; 0.07 | 1,007, 2,679; 0.47 |
+| Stalls of 300 ms every 1 to 4 s | 254, 454; 0.51 | The same | The same |
+
+For a user's own quiet topic, the p90 under the changing capacity fell from 953-1,547 ms to 81-229. A rise of 8% gave 0.54 after the slowdown, but doubled that topic's p50; 3% gave 0.38.
+
 ## Quotas
 
 | Question | Choice | Rejected, and why |

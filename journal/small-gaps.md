@@ -36,22 +36,6 @@ The real run was not repeated on free cores.
 
 ## After the return
 
-The same six nodes on tmpfs, with two processors each and 15 s of downtime. One run each.
-
-| Load | Load average of the machine's 32 cores | Healthy after | Transfers |
-| --- | --- | --- | --- |
-| 3,000 appends/s of 200 bytes | 43 | 10.4 s | 0 |
-| The same, pinned to five cores that other programs saturated, and before the change below | 98 | 76 s | 8,405 |
-| 2,000 appends/s of 4,000 bytes, which exceed the 48 MiB of entries | 40 | 8.5 s | 11,965, one round each |
-
-In the second run the returning node got a sixth of a core, and lost links while it caught up. The kept entries expire as soon as a peer is reachable, and only
-a leader pins them, only for a reachable follower. So by the code, one lost link or change of leader turns a gap into a transfer. They now stay for 10 s after the return.
-The first and third runs had 30 s of that. The starved run was not repeated.
-
-The third run needed no request that names many groups, so that is still not built. On tmpfs it does not show the cost of the syncs.
-
-## After the return
-
 The same six nodes on tmpfs, with 15 s of downtime. One run each.
 
 | Load | Cores; load average of the machine's 32 | Healthy after | Transfers |
