@@ -51,7 +51,8 @@ It now freezes them and stores the fact.
 | **Every lost node needs evidence that it has stopped, or `--lost-nodes-are-off`** | Chosen. One slow node can hold the only surviving copy of a record. A node without a known address offers no evidence. |
 | **Ask every join address who listens there** | Chosen. A lost node that answers stops the recovery, even with that flag. The anonymous hello passes where a link is still refused. |
 
-A node that is still replaying its WAL refuses connections, like a stopped one, and so still counts as stopped.
+A node that was replaying its WAL, or waiting for disk space, refused connections like a stopped one. From the first second of such a start, it now accepts and closes them.
+An open socket that accepts nothing would have made each call to it wait for its timeout.
 
 ## The controller
 

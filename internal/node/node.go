@@ -167,6 +167,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 // openCore waits for disk space if necessary, because an exit would only cause a
 // restart loop. It returns nil twice if ctx ends first.
 func openCore(ctx context.Context, environment core.Environment, config core.Config) (*core.Core, error) {
+	defer holdPeerPort(ctx, config.PeerListenAddress)()
 	for {
 		opened, err := core.Open(environment, config)
 		if !vfs.IsNoSpace(err) {
