@@ -27,6 +27,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 
 - [Storage layout: writing each payload twice or once](storage-layout.md)
 - [WAL format and preallocation](wal-format.md)
+- [Writing large batches once](writing-once.md)
 - [What a WAL commit costs the process](wal-commit-path.md)
 - [Checkpoint pacing and the old-disk proof](checkpoint-pacing.md)
 - [Segment format and write-behind](segment-format.md)
@@ -155,6 +156,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [The main job on up to 1,000 machines](wide-setup.md)
 - [Running Apache Kafka beside churnlog](kafka-comparison.md)
 - [A saturated node beside Kafka, and why large batches are still written twice](node-beside-kafka.md)
+- [The cost of a byte](bytes-per-second.md)
 - [Comparing with Dragonboat and NATS JetStream](peers.md)
 
 ## Tests and reviews

@@ -65,3 +65,27 @@ Two throwaway builds bound what removing them could gain. One node copied 1 GB t
 
 The medians are 1.9 and 1.4 times the reference. The receiver would meet the aim without the monitor thread, at 1.15. But that thread also takes processors back from blocked system calls, so the loop of a two-core node would wait
 for that slack. The sender stays at 1.6 times without both.
+
+## On 120 machines
+
+At f087dade, 3 of 19 refills missed 167 MB/s, and their receivers waited for cores. The question was whether a cheaper copy would fix that. Figures are cores of two, over 15 s of a refill.
+
+| Receiver | MB/s | Withheld by the host | Idle | The node | The rest, mostly the network's tunnel |
+| --- | --- | --- | --- | --- | --- |
+| A fast one | 270 | 0.29 | 0.19 | 0.46 | 1.02 |
+| The refill of 153 MB/s | 164 | 0.80 | 0.16 | 0.37 | 0.67 |
+| The refill of 71 MB/s | 84 | 0.86 | 0.13 | 0.35 | 0.67 |
+
+| CPU seconds per GB, from profiles | Receiver, 3.9 GB | Senders, 6.4 GB |
+| --- | --- | --- |
+| AES-GCM | 0.36 | 0.45 |
+| Socket calls | 0.17 | 0.41 |
+| Direct I/O | 0.23 | 0.27 |
+| Copies in user space | 0.21 | 0.30 |
+| Verification | | 0.21 |
+| All of the copy | About 1.15 | 1.9 |
+
+So the copy's own code is a fifth of a receiver's busy time, and the tunnel two thirds. The slow receivers' hosts withheld as much without a copy.
+
+The one sizeable saving is huge pages for the buffers of direct I/O. In a program that only writes and reads 1 MiB at a time, they took a write from 0.16-0.23 s/GB to 0.06-0.08, and a read from 0.17-0.22 to 0.04-0.06, in three runs.
+That is 2.5% of such a receiver, where those two need 9% and 135%. The buffers are in Go's heap, where a [collapse stalls the process](huge-pages.md). It was not built.

@@ -24,3 +24,8 @@ Two nodes of one cluster, with and without, under `bench/node --workloads dense`
 | 2 | 26.3 against 29.3 | 44.7 against 55.8 | 9.5 |
 
 Both measured the first passes. [An earlier experiment](many-partitions.md#what-failed-or-was-not-built) had gained 21 to 29% of the loop.
+
+## The stalls, measured
+
+Three nodes with 10,000 partitions took 17,000 records/s on shared cores, while their heaps grew to 1 GB. In 18 s, page faults of their loops, lanes and connections waited 1,700 times for a lock of the address space, 1.2 ms at the median and 16 at most.
+A core loop and its lanes so lost up to 1.8% of the time. Collapsing took 6% of the CPU time of the first 70 s, and a tenth of its peak by their end. Seven tenths of it is the zeroing of pages that the host has yet to back.

@@ -79,3 +79,18 @@ the Kafka connections. It has its own loop so that no frame waits behind a clien
 | An I/O loop reads requests of up to 256 KiB itself, without a goroutine | `bytes`: 4.6, 4.7 and 4.7 ns per byte became 4.8, 4.9 and 4.2. Dropped. |
 | CRC-32C with AVX-512 | klauspost/crc32 has the code, but disables it. |
 | Several consensus loops | Not built. The loops could share the WAL and the links, but the heartbeat digests, read probes and admission would have to span them. |
+
+## 10,000 partitions beside 400
+
+The aim is a p99 of at most twice that with 400 partitions, at 40 MB/s. `bench/node/partitions.sh` measures both, for long enough to include checkpoints.
+
+A profile showed one periodic burst on the core loop. The maintenance pass took 33 ms of each second in steps of 1.6 ms, with pauses of 1 ms, so for 50 ms the appends had two fifths of the loop.
+A node that applies 1,000 entries/s now spreads the pass over 600 ms, in steps of 64 replicas. An idle node keeps the few large steps, and one that must give up its leaderships too.
+
+| Tried, on the shared machine | Samples in two runs each |
+| --- | --- |
+| The pass prefetches eight replicas and their machines | 814 and 863 became 801 and 826. Dropped. |
+| The producers of eight ready replicas are looked up together | The lookups went from 423 and 540 to 364 and 362, but the iterations from 7,130 and 7,637 to 7,635 and 8,137. Dropped. |
+
+The client has a share in the ratio too. franz-go visits every partition for each request, so its 16 producers and three readers took 4.5 cores at 10,000 appends/s, against 2.3 with 400 partitions.
+The three nodes took 3.5 against 2.4.

@@ -29,7 +29,7 @@ made 106 MB of WAL and, with the buffered rest, 106 MB of segments. So only writ
 | Direct writes to many files share one flush of the device | Not built. No file system promises that for newly allocated blocks. |
 
 Neither of the first two helps a large cluster, whose default clients send batches of a few records. A node with its own disk of this speed is limited to 1 GB/s of stored
-bytes, and a node of 30 that take 1 GB/s with three replicas stores 100 MB/s. So the second write stays.
+bytes, and a node of 30 that take 1 GB/s with three replicas stores 100 MB/s. So the second write stays. [A later design and measurement](writing-once.md) confirmed that.
 
 ## Small nodes and replays, beside 00061e2
 
