@@ -16,8 +16,8 @@ One profile of `bench/node --workloads bytes`, on a shared 32-core AMD EPYC virt
 | Copy into the WAL's buffer; its checksum | 5; 2 | Direct writes need aligned memory |
 | The WAL's write | 10 | A tmpfs copies. A disk would not |
 | Copy into a segment's buffer; its checksum | 4; 2.7 | A read-back detects a lost writeback |
-| The segment's write | 17 | Two thirds allocate and zero pages |
-| The core loop | 10 | |
+| The segment's write | 17 | Most of it allocates and zeroes pages |
+| The event loops | 10 | |
 | Go's scheduler and collector | 12 | A request of 64 KiB gets a goroutine |
 | Decoding, responses, checkpoints and the rest | 18 | |
 
@@ -56,7 +56,7 @@ Three nodes on tmpfs shared 8 cores with the client, at a load average of 60 to 
 | Metadata of those topics | 126 µs | 3.3 ms |
 | `append` and `read` of one record, and of 200 MB | 31 and 39 ms | 0.8 and 0.6 s |
 | `append` of 2,000,000 short keyed lines to 12 partitions, and to 10,000 | 2.3 s | 12.8 s |
-| `verify` of 1.7 GB in few groups, and of 10,000 small groups | 0.9 s | 7.7 s |
+| `verify` of about 1.6 GB in few groups, and of 10,000 small groups | 0.9 s | 7.7 s |
 | `read --tail 1` of one partition, and of 10,000 | 37 ms | 5.3 and 7.5 s; **now 0.85 and 0.88** |
 | `read` of 10,000 partitions with up to 4,000,000 records | | 6.2 and 8.6 s; **now 1.8 and 2.8** |
 
