@@ -110,7 +110,7 @@ Joining a spare node before the first drain avoids both: `TestRefillDelayKeepsAN
 | A refill takes from the oldest nodes, which a campaign drains next, instead of restoring a copyset | 1.39, 23; 1.60, 27 | 1.24, 17; 1.57, 29 |
 
 Neither is kept. **What stands in the way of 1.1 is the schedule of the operator.** With k rebuilds at a time, the first k drains of a zone have no successor and its last k refills no drain, so n rebuilds copy about (n + k) / n times their data.
-That is 1.10 for a zone of 40 with four at a time. For the short campaigns on 120 machines it is 1.5 and 2, and those measured [1.48 and 1.78](brief-setup-beside-kafka.md#answers). The rest is what a new node copies before the next drain begins,
+That is 1.10 for a zone of 40 with four at a time. For the short campaigns on 120 machines it is 1.5 and 2, and those measured [1.48 and 1.78](main-job-beside-kafka.md#answers). The rest is what a new node copies before the next drain begins,
 and it cannot wait for that by default: some refills already take longer than the guarantee allows.
 
 The single copy also has a price. A drain with a successor runs at that node's rate, and one on 120 machines took 73 s instead of 25 behind a starved successor.
