@@ -1,12 +1,17 @@
 package eventloop
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // This file saves packets that carry only a TCP acknowledgement. journal/packets.md has the measurements.
 
 const (
-	// maxRetainedInputBytes is the largest read that stays in the kernel. Longer input is acknowledged at once in any case.
-	maxRetainedInputBytes = 16 << 10
+	// maxRetainedInputBytes is the largest read that stays in the kernel.
+	maxRetainedInputBytes = 8 << 10
+	// After maxRetainedReadCount reads without a write, the kernel acknowledges as usual. The sender's congestion window may be four segments.
+	maxRetainedReadCount = 2
 	// Linux delays an acknowledgement for 40 ms. minLateResponseTime allows for its clock ticks and the wait for the read.
 	minLateResponseTime = 30 * time.Millisecond
 )
@@ -19,32 +24,38 @@ func (s *Socket) PrepareResponse(responseTime time.Duration) {
 	}
 }
 
-// RetainShortInput saves packets where both ends send small requests, for one more system call per read.
+// RetainShortInput saves packets where both ends send small requests, for one more system call per read. The caller must
+// write periodically: retained input occupies the receive buffer, so in theory it can stop the sender until then.
 // If the process ends without Close, the other end sees a reset.
-func (s *Socket) RetainShortInput() {
+func (s *Socket) RetainShortInput() { s.retained.isEnabled.Store(canRetainInput) }
+
+// discardRetainedInput lets the next maxRetainedReadCount reads retain input if mayRetain.
+func (s *Socket) discardRetainedInput(descriptor uintptr, mayRetain bool) {
+	r := &s.retained
+	if !r.isEnabled.Load() {
+		return
+	}
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	s.retained.isEnabled = canRetainInput
+	if r.remainingCount = 0; mayRetain {
+		r.remainingCount = maxRetainedReadCount
+	}
+	_ = r.discard(descriptor) // the next read repeats it after a failure
 }
 
-// stopRetainingInput precedes a close, which would otherwise reset the connection.
-func (s *Socket) stopRetainingInput(descriptor uintptr) {
-	s.readMutex.Lock()
-	defer s.readMutex.Unlock()
-	s.retained.isEnabled = false
-	_ = s.retained.discard(descriptor) // fails only for a broken connection
-}
-
-// retainedInput leaves the bytes of a short read in the kernel until the next read.
+// retainedInput leaves the bytes of a short read in the kernel until the next read or write. Socket.readMutex guards it.
 //
 // Linux sends a packet with only an acknowledgement when a read empties the receive queue, and two small
 // segments have arrived since the last write. On a connection where both ends send requests, that holds for
 // every second request, although its response follows within a millisecond.
 type retainedInput struct {
-	isEnabled bool
-	// wasLong means that the last read exceeded maxRetainedInputBytes, so the next saves a system call.
-	wasLong   bool
-	sizeBytes int
+	isEnabled atomic.Bool
+	// hadBacklog means that the last read was long or may have left input. The rest of a long segment
+	// is never retained, because the kernel counts all of that segment against the receive window.
+	hadBacklog bool
+	sizeBytes  int
+	// remainingCount is the number of reads that may retain their input. It is 0 while a write is blocked.
+	remainingCount int
 }
 
 // read is readDescriptor.
@@ -52,7 +63,7 @@ func (r *retainedInput) read(descriptor uintptr, destination []byte) (readBytes 
 	if err := r.discard(descriptor); err != nil {
 		return 0, err
 	}
-	if !r.isEnabled || r.wasLong {
+	if r.hadBacklog || r.remainingCount == 0 {
 		readBytes, err = readDescriptor(descriptor, destination)
 	} else {
 		readBytes, err = peekDescriptor(descriptor, destination)
@@ -61,7 +72,8 @@ func (r *retainedInput) read(descriptor uintptr, destination []byte) (readBytes 
 	if err != nil {
 		return 0, err
 	}
-	if r.wasLong = readBytes > maxRetainedInputBytes; r.wasLong {
+	r.remainingCount = max(r.remainingCount-1, 0)
+	if r.hadBacklog = readBytes > maxRetainedInputBytes || readBytes == len(destination); r.hadBacklog {
 		_ = r.discard(descriptor) // the next read repeats it after a failure
 	}
 	return readBytes, nil

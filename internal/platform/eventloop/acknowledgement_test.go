@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,13 +21,23 @@ func TestRetainedInputIsReadAndCountedOnce(t *testing.T) {
 		_, err := local.Write(expected)
 		return err
 	})
-	read := runBound(loop, remote, func(c *Coroutine) (err error) {
+	read := make(chan error, 1)
+	loop.Go(func(reader *Coroutine) {
+		isFinished := false
+		writer := loop.Go(func(writer *Coroutine) {
+			for !isFinished {
+				_, _ = remote.Write([]byte{0}) // a failure also fails the reader
+				writer.SuspendUntil(time.Now().Add(time.Millisecond))
+			}
+		})
+		err := Bind(remote, reader, writer)
 		for random, unread := rand.New(source), actual; len(unread) > 0 && err == nil; {
 			sizeBytes := min(len(unread), random.IntN(1<<random.IntN(18)))
-			c.Process(sizeBytes, func() { _, err = io.ReadFull(remote, unread[:sizeBytes]) })
+			reader.Process(sizeBytes, func() { _, err = io.ReadFull(remote, unread[:sizeBytes]) })
 			unread = unread[sizeBytes:]
 		}
-		return err
+		isFinished = true
+		read <- err
 	})
 	require.NoError(t, receiveValue(t, written))
 	require.NoError(t, receiveValue(t, read))
@@ -39,10 +50,12 @@ func TestRetainedInputHidesNoEndOfInputAndCausesNoReset(t *testing.T) {
 		writer, reader := connectSockets(t)
 		reader.RetainShortInput()
 		message := []byte("request")
-		_, err := writer.Write(message)
-		require.NoError(t, err)
-		_, err = io.ReadFull(reader, message)
-		require.NoError(t, err)
+		for _, pair := range [][2]*Socket{{reader, writer}, {writer, reader}} {
+			_, err := pair[0].Write(message)
+			require.NoError(t, err)
+			_, err = io.ReadAtLeast(pair[1], make([]byte, 100), len(message))
+			require.NoError(t, err)
+		}
 		require.EqualValues(t, len(message), reader.GetReceivedBytes())
 		if canRetainInput {
 			require.Positive(t, reader.getQueuedInputBytes())
@@ -53,7 +66,7 @@ func TestRetainedInputHidesNoEndOfInputAndCausesNoReset(t *testing.T) {
 			closed, remaining = reader, writer
 		}
 		require.NoError(t, closed.Close())
-		_, err = remaining.Read(message)
+		_, err := remaining.Read(message)
 		require.ErrorIs(t, err, io.EOF)
 	}
 }

@@ -168,6 +168,7 @@ func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, e
 	for len(parts) > 0 {
 		writtenBytes, err := writeDescriptor(descriptor, parts)
 		if err != nil {
+			s.discardRetainedInput(descriptor, false)
 			return parts, s.convertError("write", err)
 		}
 		s.totalWrittenBytes.Add(int64(writtenBytes))
@@ -179,6 +180,7 @@ func (s *Socket) TryWrite(descriptor uintptr, parts net.Buffers) (net.Buffers, e
 			parts[0] = parts[0][writtenBytes:]
 		}
 	}
+	s.discardRetainedInput(descriptor, true)
 	return nil, nil
 }
 
@@ -230,7 +232,8 @@ func (s *Socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stopWatching()
-	_ = s.raw.Control(s.stopRetainingInput) // fails only for a closed socket
+	// Unread input would turn the close into a reset. Control fails only for a closed socket.
+	_ = s.raw.Control(func(descriptor uintptr) { s.discardRetainedInput(descriptor, false) })
 	defer s.raw.input.wakeCoroutine()
 	defer s.raw.output.wakeCoroutine()
 	if s.raw.owned.isAdopted() {

@@ -57,6 +57,13 @@ func (c *tcpConn) GetReceivedBytes() int64 {
 	return receivedBytes
 }
 
+// ExpectHeartbeats implements network.HeartbeatConn.
+func (c *tcpConn) ExpectHeartbeats() {
+	if socket := c.reader.socket.Load(); socket != nil {
+		socket.RetainShortInput()
+	}
+}
+
 func (c *tcpConn) SetFrameLimit(maxPayloadBytes int) {
 	c.reader.frameLimit.Store(int64(maxPayloadBytes))
 }
@@ -81,7 +88,6 @@ func (c *tcpConn) readFrames(coroutine *eventloop.Coroutine, socket net.Conn) er
 		if frameCount == 1 {
 			connlimit.MarkEstablished(socket, nil)
 			r.socket.Store(eventloop.FindSocket(socket))
-			r.socket.Load().RetainShortInput()
 			readPayload = func() { c.readBacklog(coroutine, socket) }
 			if _, isTLS := socket.(*tlsconn.Conn); !isTLS {
 				r.source = bufio.NewReaderSize(r.source, readBufferBytes)

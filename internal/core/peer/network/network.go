@@ -79,3 +79,9 @@ type Conn interface {
 	// Close ends all callbacks. Queued frames get a short time to leave.
 	Close()
 }
+
+// HeartbeatConn is a Conn that can save packets if its owner sends heartbeats.
+type HeartbeatConn interface {
+	// ExpectHeartbeats announces several frames per second from now on. It has no effect before the second received frame.
+	ExpectHeartbeats()
+}

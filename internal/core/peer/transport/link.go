@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/codec"
+	"github.com/churnlog/churnlog/internal/core/peer/network"
 )
 
 // streamingSilenceFactor multiplies the silence timeout of a link while a stream from its peer is active.
@@ -156,6 +157,9 @@ func (p *peer) adoptLink(candidate *link) {
 		return // one of those callbacks closed the transport
 	}
 	candidate.clearDeadline()
+	if conn, savesPackets := candidate.Conn.(network.HeartbeatConn); savesPackets {
+		conn.ExpectHeartbeats()
+	}
 	if !candidate.isSelected {
 		candidate.sendFrame([]byte{frameSelect})
 	}
