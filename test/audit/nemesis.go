@@ -105,7 +105,7 @@ func (n *nemesis) injectFaults(ctx context.Context, isPlanned bool) error {
 	if isPlanned {
 		n.setLatencies(maxLatency)
 		defer n.setLatencies(0)
-		defer n.startDefaultProducer(ctx)()
+		defer n.startDefaultProducers(ctx)()
 	}
 	nodes := slices.Clone(n.testbed.cluster.Nodes)
 	n.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })

@@ -45,12 +45,13 @@ func (r *run) openSession(library client.Library, options client.Options) (*sess
 	return &session{Session: opened, run: r, library: library.GetName(), name: fmt.Sprint(library.GetName(), "-", r.lastID.Add(1))}, err
 }
 
-// sendRecords sends one record for each template, which has a Partition and may have a TransactionID, an InputID and MayBeOvertaken.
+// sendRecords sends one record for each template, which has a Partition and may have a TransactionID, an InputID, MayBeOvertaken and MayChangeBroker.
 func (s *session) sendRecords(templates []history.Append) (err error) {
 	records, events := make([]client.Record, len(templates)), make([]history.Append, len(templates))
 	for index, template := range templates {
 		records[index], events[index] = s.run.newRecord(template.Partition)
-		events[index].TransactionID, events[index].InputID, events[index].MayBeOvertaken = template.TransactionID, template.InputID, template.MayBeOvertaken
+		events[index].TransactionID, events[index].InputID = template.TransactionID, template.InputID
+		events[index].MayBeOvertaken, events[index].MayChangeBroker = template.MayBeOvertaken, template.MayChangeBroker
 	}
 	ctx, cancel := newTimeoutContext()
 	defer cancel()

@@ -83,30 +83,36 @@ func (r *run) receiveOutcome(connection *client.Connection, request *kmsg.Produc
 	return nil
 }
 
-// startDefaultProducer streams through librdkafka without idempotence, until the returned function is called. The
-// manual promises no failed, repeated or reordered send only while all changes are planned, and no order at an exit.
-func (r *run) startDefaultProducer(ctx context.Context) (stopProducer func()) {
+// startDefaultProducers streams through librdkafka without idempotence, until the returned function is called. The manual promises
+// no failed, repeated or reordered send only while all changes are planned, and no order at an exit or a metadata refresh.
+func (r *run) startDefaultProducers(ctx context.Context) (stopProducers func()) {
 	producers := newWorkers(ctx)
 	index := slices.IndexFunc(r.libraries, func(library client.Library) bool { return library.GetName() == "librdkafka" })
 	if index < 0 {
 		return producers.stop
 	}
-	producers.start(func(stop context.Context) {
-		producer, err := r.openSession(r.libraries[index], client.Options{IsUnsequenced: true})
-		if err == nil {
-			defer producer.Close()
-			producer.library += " without idempotence"
-		}
-		for err == nil && stop.Err() == nil {
-			templates := make([]history.Append, streamRecordCount)
-			for index := range templates {
-				templates[index] = history.Append{Partition: choosePartition(wideTopic), MayBeOvertaken: true}
+	for _, listsTopics := range []bool{false, true} {
+		producers.start(func(stop context.Context) {
+			if err := r.streamRecords(stop, r.libraries[index], listsTopics); err != nil {
+				r.addViolation("client-error", "librdkafka without idempotence: %v", err)
 			}
-			err = producer.sendRecords(templates)
-		}
-		if err != nil {
-			r.addViolation("client-error", "librdkafka without idempotence: %v", err)
-		}
-	})
+		})
+	}
 	return producers.stop
+}
+
+func (r *run) streamRecords(stop context.Context, library client.Library, listsTopics bool) error {
+	producer, err := r.openSession(library, client.Options{IsUnsequenced: true, ListsTopics: listsTopics})
+	if err != nil {
+		return err
+	}
+	defer producer.Close()
+	for producer.library += " without idempotence"; err == nil && stop.Err() == nil; {
+		templates := make([]history.Append, streamRecordCount)
+		for index := range templates {
+			templates[index] = history.Append{Partition: choosePartition(wideTopic), MayBeOvertaken: true, MayChangeBroker: listsTopics}
+		}
+		err = producer.sendRecords(templates)
+	}
+	return err
 }

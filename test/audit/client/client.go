@@ -54,6 +54,8 @@ type Options struct {
 	IsReadCommitted bool
 	// IsUnsequenced turns idempotence off, and spreads each Send over time. Only librdkafka supports it.
 	IsUnsequenced bool
+	// ListsTopics makes such a producer request the metadata of all topics twice per second.
+	ListsTopics bool
 	// Zone, if set, is the consumer's client.rack.
 	Zone string
 	// UsesConsumerProtocol selects KIP-848 for the Group.

@@ -105,7 +105,7 @@ func (p *Process) Open(ctx context.Context, options Options) (Session, error) {
 	_, err := session.call(ctx, "open", strings.Join([]string{
 		strings.Join(options.Brokers, ";"), options.CAFile, options.User, options.Password, options.Compression, options.TransactionalID,
 		fmt.Sprint(options.TransactionTimeout.Milliseconds()), options.Topic, fmt.Sprint(options.PartitionCount), options.Group, fmt.Sprint(options.IsReadCommitted),
-		fmt.Sprint(options.IsUnsequenced), options.Zone, fmt.Sprint(options.UsesConsumerProtocol),
+		fmt.Sprint(options.IsUnsequenced), options.Zone, fmt.Sprint(options.UsesConsumerProtocol), fmt.Sprint(options.ListsTopics),
 	}, ","))
 	if err != nil {
 		session.Close()

@@ -154,9 +154,13 @@ func (c *checker) checkOrder() {
 			if e.Outcome != Succeeded && !e.IsPipelined {
 				continue
 			}
-			if last := lastOfProducer[e.Producer]; last != nil && last.ID > e.ID && e.MayBeOvertaken && c.overlapsExit(e.Interval) {
+			switch last := lastOfProducer[e.Producer]; {
+			case last == nil || last.ID <= e.ID:
+			case e.MayChangeBroker:
+				c.omissionCounts["order at a metadata refresh"]++
+			case e.MayBeOvertaken && c.overlapsExit(e.Interval):
 				c.omissionCounts["order at an exit"]++
-			} else if last != nil && last.ID > e.ID {
+			default:
 				c.violations.Add("reordering", "%+v follows the later %+v of its producer", *e.Append, *last.Append)
 			}
 			lastOfProducer[e.Producer] = e

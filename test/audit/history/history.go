@@ -40,6 +40,8 @@ type Append struct {
 	IsPipelined bool `json:",omitempty"`
 	// MayBeOvertaken is set for a producer without idempotence, whose retry after one of History.Exits can follow its later records.
 	MayBeOvertaken bool `json:",omitempty"`
+	// MayChangeBroker is set if that producer refreshes its metadata, and can then overtake a batch that a former leader forwards.
+	MayChangeBroker bool `json:",omitempty"`
 	// Bytes is the size of the batch if that has only this record, and 0 if it is unknown.
 	Bytes         int64 `json:",omitempty"`
 	ID            int64

@@ -12,6 +12,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Produ
 
 TIMEOUT_SECONDS = 60
 MAX_POLL_COUNT = 500
+LISTING_INTERVAL = 1000
 output_lock = threading.Lock()
 
 
@@ -34,7 +35,7 @@ class Session:
         self.executor = ThreadPoolExecutor(max_workers=1)
         self.producer: Producer | None = None
         self.consumer: Consumer | None = None
-        self.is_unsequenced = False
+        self.is_unsequenced = self.lists_topics = False
         self.messages: list[Message] = []
         self.polled_offsets: dict[tuple[str, int], int] = {}
 
@@ -58,8 +59,8 @@ class Session:
 
     def open_clients(self, options: str) -> None:
         brokers, ca_file, user, password, compression, transactional_id, timeout_millis, topic, partition_count, group, is_read_committed, *rest = options.split(",")
-        is_unsequenced, zone, uses_consumer_protocol = rest
-        self.is_unsequenced = is_unsequenced == "true"
+        is_unsequenced, zone, uses_consumer_protocol, lists_topics = rest
+        self.is_unsequenced, self.lists_topics = is_unsequenced == "true", lists_topics == "true"
         connection = {"bootstrap.servers": brokers.replace(";", ",")}
         if ca_file:
             connection |= {"security.protocol": "SASL_SSL", "ssl.ca.location": ca_file, "sasl.mechanism": "PLAIN", "sasl.username": user, "sasl.password": password}
@@ -103,8 +104,9 @@ class Session:
             )
             if self.is_unsequenced and index % 4 == 0:
                 time.sleep(0.001)
-            if self.is_unsequenced and index == len(records) // 2:
-                self.producer.list_topics(timeout=TIMEOUT_SECONDS)  # a response that omits a broker repeats the batches in flight to it
+            if self.lists_topics and index % LISTING_INTERVAL == LISTING_INTERVAL // 2:
+                # A response that omits a broker makes the client repeat the batches in flight to it.
+                threading.Thread(target=self.producer.list_topics, kwargs={"timeout": TIMEOUT_SECONDS}).start()
         self.producer.flush()
         return results
 
