@@ -99,7 +99,8 @@ func newMinIOCommand(directory string, port int) *exec.Cmd {
 	return command
 }
 
-// waitForFirstWrite creates Bucket. SeaweedFS answers some seconds before it has a volume.
+// waitForFirstWrite creates Bucket. SeaweedFS answers some seconds before it has a volume. It creates the other
+// volumes only 15 s after its start, and blocks the second write until then, which exceeds the timeout of a node's request.
 func waitForFirstWrite(ctx context.Context, address string) error {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: Region, MaxRetries: 1})
 	if err != nil {
@@ -111,7 +112,11 @@ func waitForFirstWrite(ctx context.Context, address string) error {
 		if err := client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{}); err != nil && !strings.HasPrefix(minio.ToErrorResponse(err).Code, "BucketAlready") {
 			return err
 		}
-		_, err := client.PutObject(ctx, Bucket, "first-write", strings.NewReader("x"), 1, minio.PutObjectOptions{})
-		return err
+		for range 2 {
+			if _, err := client.PutObject(ctx, Bucket, "first-write", strings.NewReader("x"), 1, minio.PutObjectOptions{}); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
