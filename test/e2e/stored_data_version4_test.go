@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// The names of two directories beside those of the nodes.
+	// The names of three directories beside those of the nodes.
 	storeDirectoryName        = "store"
 	smallClusterDirectoryName = "small-cluster"
+	forkDirectoryName         = "fork"
 
 	indexedRecordCount = 400
 	storedTable        = "b=1\na=2\nc=\nd=1\n"
@@ -33,6 +34,8 @@ func (c storedCluster) writeVersion4Content() {
 	c.writeRemoteContent()
 	c.writeIndexObject()
 	c.writeSmallCluster()
+	c.writeFork()
+	c.runCommand("user create importer@example.com --role write --no-password", "")
 	c.runCommand("user create team --role restricted --new-password-file -", storedPassword)
 	c.runCommand("acl create team --operation read --prefix --topic tab --topic arch", "")
 	c.runCommand("acl create * --operation read --deny --topic archive", "")
@@ -48,6 +51,8 @@ func (c storedCluster) checkVersion4Content() {
 	c.checkCompactedContent()
 	c.checkTransactions()
 	c.checkSmallCluster()
+	c.checkFork()
+	require.Regexp(c.t, `importer@example.com +write`, c.runCommand("user list", ""))
 	c.checkACLs()
 	require.Regexp(c.t, `team +importer +10MB/s +-`, c.runCommand("quota list", ""))
 	c.checkTopicSettings()
@@ -243,4 +248,36 @@ func (c storedCluster) checkSmallCluster() {
 	require.Equal(c.t, added.KafkaAddress == releasingAddress, hasReleasedID, "only %s may take the broker ID 2", releasingAddress)
 	requireNoDamageInLogs(c.t, small.Nodes)
 	require.NoError(c.t, small.Stop())
+}
+
+// writeFork leaves a forked cluster of one node, which has skipped terms. Its second record is the leader epoch after the fork.
+func (c storedCluster) writeFork() {
+	fork := startStoredCluster(c.t, filepath.Join(c.Directory, forkDirectoryName), 1)
+	fork.runCommand("topic create history", "")
+	fork.runCommand("append history", "original\n")
+	require.NoError(c.t, fork.Stop())
+	fork.runCommand("fork stored --yes --data-dir "+fork.Nodes[0].DataDirectory, "")
+	require.NoError(c.t, fork.Start(newTestContext(c.t)))
+	fork.runCommand("append history", fmt.Sprintln(fork.getLeaderEpoch("history")))
+	require.NoError(c.t, errors.Join(fork.Stop(), os.Remove(fork.Nodes[0].LogPath)))
+}
+
+func (c storedCluster) checkFork() {
+	fork := startStoredCluster(c.t, filepath.Join(c.Directory, forkDirectoryName), 1)
+	var storedEpoch int32
+	_, err := fmt.Sscanf(fork.runCommand("read history", ""), "original\n%d\n", &storedEpoch)
+	require.NoError(c.t, err)
+	require.GreaterOrEqual(c.t, fork.getLeaderEpoch("history"), storedEpoch)
+	requireNoDamageInLogs(c.t, fork.Nodes)
+	require.NoError(c.t, fork.Stop())
+}
+
+func (c storedCluster) getLeaderEpoch(topicName string) (epoch int32) {
+	client := c.newKafkaAdmin()
+	require.NoError(c.t, poll.WaitUntil(newTestContext(c.t), func() error {
+		offsets, err := client.ListEndOffsets(newTestContext(c.t), topicName)
+		epoch = offsets[topicName][0].LeaderEpoch
+		return errors.Join(err, offsets.Error())
+	}))
+	return epoch
 }
