@@ -17,6 +17,8 @@ const (
 	sessionTimeout     = 6 * time.Second
 	heartbeatInterval  = time.Second
 	transactionTimeout = 10 * time.Second
+	// maxSaramaTransactionRecordCount keeps a transaction, which sends one record at a time, far below transactionTimeout.
+	maxSaramaTransactionRecordCount = 16
 )
 
 func transformWithFranz(config connectionConfig, transactionalID string) error {
@@ -49,7 +51,8 @@ func transformWithFranz(config connectionConfig, transactionalID string) error {
 	}
 }
 
-// saramaTransformer has one transaction for each record, which the partitions take turns to send.
+// saramaTransformer has one transaction for the waiting records of a partition, so that it catches up after a fault.
+// The partitions take turns.
 type saramaTransformer struct {
 	saramaHandler
 	topic    string
@@ -86,13 +89,17 @@ func transformWithSarama(config connectionConfig, transactionalID string) error 
 }
 
 func (t *saramaTransformer) ConsumeClaim(session sarama.ConsumerGroupSession, claim sarama.ConsumerGroupClaim) error {
-	for message := range claim.Messages() {
+	for first := range claim.Messages() {
+		messages := []*sarama.ConsumerMessage{first}
+		for range min(len(claim.Messages()), maxSaramaTransactionRecordCount-1) {
+			messages = append(messages, <-claim.Messages())
+		}
 		for isCommitted := false; !isCommitted; {
 			if session.Context().Err() != nil {
 				return nil
 			}
 			var err error
-			if isCommitted, err = t.transformMessage(session, message); err != nil {
+			if isCommitted, err = t.transformMessages(session, messages); err != nil {
 				t.stop(err)
 				return err
 			}
@@ -101,23 +108,30 @@ func (t *saramaTransformer) ConsumeClaim(session sarama.ConsumerGroupSession, cl
 	return nil
 }
 
-func (t *saramaTransformer) transformMessage(session sarama.ConsumerGroupSession, message *sarama.ConsumerMessage) (isCommitted bool, err error) {
+func (t *saramaTransformer) transformMessages(session sarama.ConsumerGroupSession, messages []*sarama.ConsumerMessage) (isCommitted bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err := t.producer.BeginTxn(); err != nil {
 		return false, err
 	}
-	partition, offset, err := t.producer.SendMessage(&sarama.ProducerMessage{
-		Topic: t.topic + outputSuffix, Key: sarama.ByteEncoder(message.Key), Value: sarama.ByteEncoder(message.Value),
-	})
+	outputs := make([]sarama.ProducerMessage, len(messages))
+	for index := 0; index < len(messages) && err == nil; index++ {
+		outputs[index] = sarama.ProducerMessage{
+			Topic: t.topic + outputSuffix, Key: sarama.ByteEncoder(messages[index].Key), Value: sarama.ByteEncoder(messages[index].Value),
+		}
+		_, _, err = t.producer.SendMessage(&outputs[index])
+	}
 	if err == nil {
-		err = t.producer.AddMessageToTxnWithGroupMetadata(message, sarama.NewConsumerGroupMetadataFromSession(session, t.topic, nil), nil)
+		err = t.producer.AddMessageToTxnWithGroupMetadata(messages[len(messages)-1], sarama.NewConsumerGroupMetadataFromSession(session, t.topic, nil), nil)
 	}
 	if t.count++; err != nil || t.count%abortPeriod == 0 {
 		return false, errors.Join(err, t.producer.AbortTxn())
 	}
-	if err = t.producer.CommitTxn(); err == nil {
-		printRecord("acknowledged", message.Key, partition, offset)
+	if err := t.producer.CommitTxn(); err != nil {
+		return false, err
 	}
-	return err == nil, err
+	for index, message := range messages {
+		printRecord("acknowledged", message.Key, outputs[index].Partition, outputs[index].Offset)
+	}
+	return true, nil
 }
