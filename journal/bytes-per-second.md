@@ -64,7 +64,7 @@ Three nodes on tmpfs shared 8 cores with the client, at a load average of 60 to 
 
 | What is left | Cause |
 | --- | --- |
-| `append` to 10,000 partitions | franz-go takes 3 µs to buffer a record there, and sends whenever one partition's linger ends, so batches stay tiny. Four times the window gained nothing: 5.8 and 9.4 s for 1,000,000 lines became 6.8 and 8.2. |
+| `append` to 10,000 partitions | franz-go takes 3 µs to buffer a record there, and sends whenever one partition's linger ends, so batches stay tiny. Four times the window gained nothing: 5.8 and 9.4 s for 1,000,000 lines became 6.8 and 8.2. A linger of 250 ms took 5.3-6.6 s to 3.9-4.1, but 12 partitions from 1.0-1.1 s to 1.1-1.4, in three runs. |
 | Metadata of a large topic | Even a cached response first looks up each group and its leader, which is 85% of its time. |
 | `verify` of small groups | Each takes several calls between nodes, and 1.8 ms of CPU time. |
 | A reader of one partition whose replicas are 30 ms apart | Each Fetch waits for a majority, so a consumer's default of 1 MiB per partition allows about 30 MB/s. It got 26, and 83 to 100 with a limit of 50 MB. Skipping the wait would return a stale high watermark. |
