@@ -69,8 +69,8 @@ func (t *Transport) Flush() {
 		p.flushOutbox()
 		return true
 	})
-	if !nextDeadline.IsZero() {
-		t.delayedFlush.ScheduleAfter(nextDeadline.Sub(now))
+	if !t.isClosed {
+		t.delayedFlush.Set(nextDeadline)
 	}
 }
 

@@ -129,7 +129,7 @@ type Transport struct {
 	lastCallID        uint64
 
 	ticker        sched.Timer // nil until SetIdentity
-	delayedFlush  *sched.Trigger
+	delayedFlush  *sched.Alarm
 	refresh       *sched.Trigger
 	stats         Stats
 	starvation    starvation
@@ -146,7 +146,7 @@ func New(config Config) *Transport {
 	config.Versions = cmp.Or(config.Versions, version.Supported)
 	t := &Transport{config: config, guard: openGuard{}, handlers: map[string]requestHandler{}, peers: map[identity.NodeID]*peer{}}
 	t.refresh = sched.NewTrigger(config.Loop, func() { t.visitPeers((*peer).applyDirectory) })
-	t.delayedFlush = sched.NewTrigger(config.Loop, t.Flush)
+	t.delayedFlush = sched.NewAlarm(config.Loop, t.Flush)
 	return t
 }
 
@@ -275,7 +275,7 @@ func (t *Transport) Close() {
 	t.flushBypasses()
 	t.visitPeers((*peer).flushOutbox)
 	t.refresh.Stop()
-	t.delayedFlush.Stop()
+	t.delayedFlush.Set(time.Time{})
 	if t.ticker != nil {
 		t.ticker.Stop()
 	}
