@@ -26,6 +26,8 @@ const (
 	// A peer frees an allocation that it has not filled within outboxIdleTimeout. The next has firstOutboxBytes.
 	outboxIdleTimeout = 5 * time.Second
 	firstOutboxBytes  = 4 << 10
+	// A heartbeat shares the packet of a frame of at most maxSharingFrameBytes. A longer one would lengthen its round trip.
+	maxSharingFrameBytes = 8 << 10
 )
 
 // GetOutbox returns the buffer to which the caller appends exactly one message
@@ -66,7 +68,10 @@ func (t *Transport) Flush() {
 			return false
 		}
 		p.isUnflushed = false
-		p.flushOutbox()
+		sizeBytes := p.outbox.Len()
+		if p.flushOutbox(); sizeBytes > 1 && sizeBytes <= maxSharingFrameBytes {
+			p.advanceHeartbeat(now)
+		}
 		return true
 	})
 	if !t.isClosed {
@@ -104,9 +109,22 @@ func (p *peer) flushOutbox() {
 	}
 }
 
+// advanceHeartbeat follows a frame. In the last quarter of an interval it sends the heartbeat of the next tick, which so needs no packet.
+func (p *peer) advanceHeartbeat(now time.Time) {
+	if t := p.transport; t.starvation.nextTickAt.Sub(now) <= t.config.HeartbeatInterval/4 && !p.hasRecentHeartbeat(now) {
+		p.sendHeartbeat()
+		p.isHeartbeatAdvanced = true
+	}
+}
+
+func (p *peer) hasRecentHeartbeat(now time.Time) bool {
+	return now.Sub(p.heartbeatSentAt).Abs() < p.transport.config.HeartbeatInterval/2
+}
+
 func (p *peer) sendHeartbeat() {
 	if current := p.link; current != nil {
 		p.flushOutbox()
+		p.heartbeatSentAt, p.isHeartbeatAdvanced = p.transport.config.Loop.Now(), false
 		frame := append(codec.AppendBool([]byte{frameHeartbeat}, p.isNeeded()), p.transport.receiver.BuildHeartbeat(p.nodeID)...)
 		current.trySendFrame(frame)
 		if b := p.getBypass(); b != nil {

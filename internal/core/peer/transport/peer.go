@@ -30,6 +30,9 @@ type peer struct {
 	// While isUnflushed is set, the outbox is due maxOutboxDelay after outboxStartTime.
 	outboxStartTime time.Time
 	maxOutboxDelay  time.Duration
+	// isHeartbeatAdvanced means that advanceHeartbeat has sent the last heartbeat, at heartbeatSentAt.
+	isHeartbeatAdvanced bool
+	heartbeatSentAt     time.Time
 
 	// calls wait for a response while the peer is up, and for a link while it is down.
 	calls           map[uint64]*call
@@ -79,8 +82,9 @@ func (p *peer) tick() {
 	case p.link.measureSilence(config.HeartbeatInterval) >= p.transport.ScaleTimeout(config.SilenceTimeout):
 		p.link.fail(errSilent)
 	default:
-		p.tickBypass()
-		p.sendHeartbeat()
+		if p.tickBypass(); !p.isHeartbeatAdvanced || !p.hasRecentHeartbeat(config.Loop.Now()) {
+			p.sendHeartbeat()
+		}
 		p.releaseIdleOutbox()
 	}
 	for _, candidate := range p.candidates {
