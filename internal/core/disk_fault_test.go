@@ -74,6 +74,9 @@ func checkRetentionWithinTheActiveSegment(t *testing.T, isRebalancing bool) {
 		require.NoError(t, err)
 		require.Less(t, f.waitUntilWritable(), 10*time.Second)
 
+		if isRebalancing { // a node that its replica has left is the only target of the next copy
+			f.setUsage(0, f.members...)
+		}
 		f.members[1].PowerOff()
 		f.members[1].Start()
 		f.RemoveNode(f.members[0].Agent.GetNodeID()) // the fourth node copies a file with a hole
