@@ -67,20 +67,19 @@ func (p *reservePolicy) observeInterval(mainLoad, reserveLoad float64, hasActive
 
 // loadSampler measures the load of some loops.
 type loadSampler struct {
-	loops                  []*Loop
-	busyTime, longPassTime time.Duration
-	sampledAt              time.Time
+	loops     []*Loop
+	busyTime  time.Duration
+	sampledAt time.Time
 }
 
 // takeLoad returns their sum since the last call.
-func (s *loadSampler) takeLoad(now time.Time) loopLoad {
-	previous, elapsed := *s, float64(now.Sub(s.sampledAt))
-	s.busyTime, s.longPassTime, s.sampledAt = 0, 0, now
+func (s *loadSampler) takeLoad(now time.Time) float64 {
+	previousTime, elapsed := s.busyTime, now.Sub(s.sampledAt)
+	s.busyTime, s.sampledAt = 0, now
 	for _, loop := range s.loops {
 		s.busyTime += loop.meter.passes.GetSum()
-		s.longPassTime += time.Duration(loop.meter.longPassTime.Load())
 	}
-	return loopLoad{float64(s.busyTime-previous.busyTime) / elapsed, float64(s.longPassTime-previous.longPassTime) / elapsed}
+	return float64(s.busyTime-previousTime) / float64(elapsed)
 }
 
 // FollowLoad activates as many workers as the load needs, until Close. If that leaves the main loop busy, it also
@@ -89,22 +88,17 @@ func (p *Pool) FollowLoad(reserve *Pool) {
 	if len(p.workers) == 0 {
 		return
 	}
-	policy, singleLoop, reserveState := scalePolicy{workerCount: len(p.workers)}, singleLoopPolicy{}, reservePolicy{}
+	policy, reserveState := scalePolicy{workerCount: len(p.workers)}, reservePolicy{}
 	main, workers, reserved := loadSampler{loops: []*Loop{p.main}}, loadSampler{loops: p.workers}, loadSampler{loops: reserve.workers}
 	observeLoad := func() {
 		now, previousCount := time.Now(), policy.activeCount
-		mainLoad, reserveLoad, workerLoad := main.takeLoad(now), reserved.takeLoad(now), workers.takeLoad(now)
-		activeCount := 0
-		if singleLoop.observeInterval(mainLoad.add(reserveLoad).add(workerLoad), previousCount > 0) {
-			policy = scalePolicy{workerCount: len(p.workers)}
-		} else {
-			activeCount = policy.observeInterval(mainLoad.total+reserveLoad.total, workerLoad.total)
-		}
+		mainLoad, reserveLoad := main.takeLoad(now), reserved.takeLoad(now)
+		activeCount := policy.observeInterval(mainLoad+reserveLoad, workers.takeLoad(now))
 		if activeCount != previousCount {
 			p.ActivateWorkers(activeCount)
 			p.main.fork.maxHelperCount.Store(int32(min(activeCount, 1) * len(p.workers)))
 		}
-		reserve.ActivateWorkers(min(reserveState.observeInterval(mainLoad.total, reserveLoad.total, min(previousCount, activeCount) > 0), len(reserve.workers)))
+		reserve.ActivateWorkers(min(reserveState.observeInterval(mainLoad, reserveLoad, min(previousCount, activeCount) > 0), len(reserve.workers)))
 	}
 	p.main.Post(func() {
 		for _, sampler := range []*loadSampler{&main, &workers, &reserved} {

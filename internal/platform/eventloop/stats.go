@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/churnlog/churnlog/internal/base/latency"
@@ -21,8 +20,6 @@ type Stats struct {
 type meter struct {
 	startedAt                       time.Time
 	passes, queueDelays, wakeDelays latency.Recorder
-	// longPassTime is the sum of the passes of at least minLongPassTime.
-	longPassTime atomic.Int64
 	// passStartedAt belongs to the loop.
 	passStartedAt time.Duration
 }
@@ -31,10 +28,7 @@ func (m *meter) readClock() time.Duration { return time.Since(m.startedAt) }
 
 func (m *meter) endPass() {
 	now := m.readClock()
-	duration := now - m.passStartedAt
-	if m.passes.Observe(duration); duration >= minLongPassTime {
-		m.longPassTime.Add(int64(duration))
-	}
+	m.passes.Observe(now - m.passStartedAt)
 	m.passStartedAt = now
 }
 
