@@ -66,13 +66,38 @@ from 00061e2, and one used the race detector. Four more are not counted: three l
 | --- | --- | --- |
 | Seed 2014: `recover apply` on a fork declared two running nodes lost, and partitions restarted empty. | The asked node had run for 65 ms, and knew no address yet. | Fixed in 811931ae. |
 | Seed 1006: a node with a wrong clock refused valid tokens and certificates. | Their dates used the local clock. | Fixed in d5dad29f. |
-| Seed 3005: a node whose clock was 1 minute behind accepted one expired certificate, right after its start. | It did not know the cluster time yet. | The manual says so. The audit is stricter, and can report it again. |
+| Seed 3005: a node whose clock was 1 minute behind accepted one expired certificate, right after its start. | It did not know the cluster time yet. | Since 8e2ef395 such a login waits for the cluster time. |
 | Seeds 1007 and 1008: a librdkafka 2.14 consumer stopped for good. | A separate reproduction showed a deadlock in the client, between a failed OffsetForLeaderEpoch and the removal of a broker that Metadata omits. | Avoided since afdf20fd. No later run stalled. |
-| Seeds 1011, 1013, 1015, 2010 and 2011: librdkafka without idempotence reordered 1 or 2 records at an exit. | [Known issue](bugs/planned-exit-harms-default-clients.md), which now includes 2.14. | Counted, but only in rounds with an exit. |
-| Seed 1013: that producer also stored 93 records twice, 0.5 s into a removal. | Unknown. No node stalled and the client logged no disconnect, so probably a forwarding connection closed. | Not repeated. A node now logs that. |
+| Seeds 1011, 1013, 1015, 2010 and 2011: librdkafka without idempotence reordered 1 or 2 records at an exit. | [Known issue](bugs/planned-exit-harms-default-clients.md), which now includes 2.14. | Counted, but only for a send that overlaps an exit. |
+| Seed 1013: that producer also stored 93 records twice, 0.5 s into a removal. | [Metadata omitted the removed node](bugs/omitted-broker-repeats-batches.md), probably. | Fixed in 0e53e12b, except on an unused connection. |
 | Seed 1009 reported stale offsets. | A redirection to a follower has none. | The audit is corrected. |
 
 Of 4,050 new simulator seeds, [one failed](bugs/copy-and-original-split-their-peers.md).
+
+## Applications, isolation and overload
+
+sarama, Kafka Streams and Flink cannot be driven call by call, so the audit runs them, and the other three libraries, as worker processes that it kills and pauses. It writes their input in transactions,
+of which it aborts a quarter, and reads their output while they run and once more at the end. The input is compacted and the output is in remote storage. The drivers are those of the client tests, and the checker is new.
+
+| Defect | Reported |
+| --- | --- |
+| Each of 10 corruptions of a history | Exactly the expected kinds, in `TestCheckReportsEachCorruptionOfAnApplicationsOutput` |
+| A Fetch lists no aborted transaction | 410 `aborted-read`, 186 `pipeline-duplicate`, 20 `unknown-record` |
+| A commit drops its consumer offsets | 12,914 `pipeline-duplicate`, 1,114 `unknown-record` |
+| A Metadata response for all topics omits a drained node, as before 0e53e12b | 1,173 `duplicate`. A first attempt passed, because the producer paused while it listed the topics. |
+
+Streams shows a duplicate as `unknown-record`, because its state then has the value twice. The checks of isolation and `throttled-quiet-user` have met no defect.
+
+On a secured cluster each application has a restricted user, and sends 18 kinds of requests for the resources of the others. In an overload, the first user appends 64 KiB records through twelve producers and reads them through four consumers,
+until every application has copied 20 further inputs. So starvation is a timeout, and no latency is asserted. The nodes had a limit in about a fifth of the samples, and only that user waited.
+
+| Seed | Commit | Result |
+| --- | --- | --- |
+| 5004 | 921341a8 | Passed: 10 rounds with all seven applications and 4 overloads. Each application was killed 6 times and paused twice, and copied about 2,100 inputs once. |
+| 5007 | 7867a572 | [Flink's sink stalled](bugs/flink-stalls-after-commit-timeout.md) after an outage of 96 s, which is a defect of that client. |
+| 5010 | e5f09a5f | librdkafka without idempotence reordered 26 records outside exits, [at its metadata refreshes](bugs/unsequenced-batch-overtakes-retry.md). That producer now has a twin which does not refresh, and whose order is checked. |
+| 5011 | e41af18c | Passed: 12 planned changes beside both producers. |
+| 5001, 5002, 5003, 5012 | | Not counted. The first was ended early, and two had mistakes in a driver. In 5012, and probably in 5007, the mount namespaces of another program kept the volumes busy after a power loss. |
 
 ## Reproductions of earlier bugs
 
