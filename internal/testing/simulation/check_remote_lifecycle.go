@@ -134,22 +134,26 @@ func (l *lifecycle) waitUntilUploaded() {
 	})
 }
 
-func (l *lifecycle) waitUntilSettled() {
-	probe := &statusProbe{simulation: l.simulation}
-	l.waitUntil(checkConvergence, func() error {
-		group, _ := l.view.GetGroup(l.history.groupID)
-		for _, voter := range group.Voters {
-			if r := l.replicas[voter.ReplicaID]; r == nil || !r.process.isAlive() || r.appliedIndex < l.history.getLastIndex() {
-				return fmt.Errorf("replica %v of group %d is behind", voter, group.ID)
-			}
+// findLaggingVoter returns an error until each voter of the partition has applied all entries.
+func (l *lifecycle) findLaggingVoter() error {
+	group, _ := l.view.GetGroup(l.history.groupID)
+	for _, voter := range group.Voters {
+		if r := l.replicas[voter.ReplicaID]; r == nil || !r.process.isAlive() || r.appliedIndex < l.history.getLastIndex() {
+			return fmt.Errorf("replica %v of group %d is behind", voter, group.ID)
 		}
-		return probe.findBlocker()
-	})
+	}
+	return nil
 }
 
 // chooseReplica first waits until no replica moves or lags.
 func (l *lifecycle) chooseReplica() (*machine, replica.Status) {
-	l.waitUntilSettled()
+	probe := &statusProbe{simulation: l.simulation}
+	l.waitUntil(checkConvergence, func() error {
+		if err := l.findLaggingVoter(); err != nil {
+			return err
+		}
+		return probe.findBlocker()
+	})
 	group, _ := l.view.GetGroup(l.history.groupID)
 	m := l.findMachine(chooseOne(l.random, group.Voters...).NodeID)
 	status, _ := m.process.Host.GetStatus(group.ID)
@@ -190,6 +194,7 @@ func (l *lifecycle) createTopicDuringListing() {
 }
 
 // restartFollowerWithFullDisk makes a replica discard files for a state in which they are remote. checkTombstone judges the result.
+// The replica must then catch up during an outage of the store.
 func (l *lifecycle) restartFollowerWithFullDisk() {
 	if len(l.history.configuration.Voters) < minTolerantVoterCount {
 		return
@@ -201,6 +206,8 @@ func (l *lifecycle) restartFollowerWithFullDisk() {
 	l.setUploadsPaused(false)
 	l.appendSegment()
 	l.waitUntilUploaded()
+	l.setStoreError(errStoreOutage)
+	l.appendSegment()
 	l.runFor(l.scenario.maxTailAge + 2*time.Second)
 	m.disk.SetCapacity(diskCapacityBytes)
 	m.disk.SetForeignBytes(diskCapacityBytes / 100 * 99)
@@ -208,6 +215,14 @@ func (l *lifecycle) restartFollowerWithFullDisk() {
 	m.startProcess()
 	l.runFor(2 * time.Second)
 	m.disk.SetForeignBytes(0)
+	l.waitUntil(checkRemote, l.findLaggingVoter)
+	l.setStoreError(nil)
+	l.waitUntilUploaded()
+}
+
+func (l *lifecycle) setStoreError(err error) {
+	l.remote.lastingErr = err
+	l.remote.audit()
 }
 
 // readDuringUnlink pauses a read between its copy of the segment list and the opening of its file, until an upload has removed that.

@@ -52,6 +52,8 @@ type remoteWorkload struct {
 	localStartOffsets map[identity.GroupID]int64
 	checkedIndexes    map[segment.RemoteObject]bool
 	hasCollected      bool
+	// lastingErr fails all requests after the random faults have stopped.
+	lastingErr error
 	// runsPreviousRelease makes the founder create a cluster of version 3.
 	runsPreviousRelease bool
 }
@@ -181,7 +183,7 @@ func (w *remoteWorkload) injectStoreFault() {
 func (w *remoteWorkload) audit() {
 	if !w.simulation.isInjectingFaults {
 		for _, backend := range w.backends {
-			backend.Faults = objectstoretest.Faults{}
+			backend.Faults = objectstoretest.Faults{Err: w.lastingErr}
 		}
 	}
 }
