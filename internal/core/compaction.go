@@ -20,6 +20,7 @@ func (c *Core) newCompactionService() *compaction.Service {
 		TemporaryDirectory: c.Store.GetTemporaryDirectory(),
 		GetAgreedTime:      c.Clock.GetAgreedTime,
 		ObserveTransfer:    c.Host.ObserveTransfer,
+		YieldThread:        c.environment.YieldThread,
 	})
 }
 

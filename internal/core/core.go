@@ -64,6 +64,8 @@ type Environment struct {
 	MaxOpenSegmentCount int
 	// OpenObjectStore gives access to remote storage. Without it, every request to the store is refused.
 	OpenObjectStore objectstore.Opener
+	// YieldThread is compaction.Config.YieldThread.
+	YieldThread func()
 }
 
 // Config holds the settings of a node.

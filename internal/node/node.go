@@ -137,6 +137,7 @@ func runIncarnation(ctx context.Context, config Config, logLimiter *logging.Limi
 
 		ReadMachineCounters: newMachineCounterReader(n.loop),
 		OpenObjectStore:     openObjectStore,
+		YieldThread:         ossched.YieldThread,
 		MaxOpenSegmentCount: descriptors.segmentFileCount,
 	}, config.Config)
 	if n.core == nil {

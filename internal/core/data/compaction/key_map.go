@@ -81,6 +81,7 @@ type keyMap struct {
 	slots        []slot
 	keyCount     int
 	baseOffset   int64
+	yielder      *yielder // may be nil
 	// loadedSum keeps the compiler from removing the loads of loadSlots.
 	loadedSum uint32
 }
@@ -150,7 +151,10 @@ func (m *keyMap) addKey(hash keyHash, offset int64) (previousOffset int64, isAdd
 func (m *keyMap) grow() {
 	previous := m.slots
 	m.slots = make([]slot, growthFactor*len(previous))
-	for _, moved := range previous {
+	for index, moved := range previous {
+		if index%lookaheadCount == 0 {
+			m.yielder.yieldIfDue()
+		}
 		if moved.endDelta != 0 {
 			*m.findSlot(keyHash{high: moved.high, low: moved.low}) = moved
 		}

@@ -7,6 +7,7 @@ import "math"
 // beginMapping fills the key map from offset on.
 func (p *pass) beginMapping(offset int64) {
 	p.keys, p.result.CleanedOffset = newKeyMap(p.limits.KeyMapBytes, offset), offset
+	p.keys.yielder = &p.yielder
 	p.scanner.seekOffset(offset)
 	p.runStep = p.fillKeyMap
 }
@@ -82,7 +83,7 @@ func (p *pass) beginSpill() {
 // beginMarking maps one bucket at a time to the numbers of its records, and marks those that a later one replaces.
 func (p *pass) beginMarking() {
 	// The map of a bucket has no limit, but the hashes are uniform, and the marks bound their count to two thirds of a key map.
-	p.keys = keyMap{maxSlotCount: math.MaxInt, slots: make([]slot, min(initialSlotCount, p.keys.maxSlotCount))}
+	p.keys = keyMap{maxSlotCount: math.MaxInt, slots: make([]slot, min(initialSlotCount, p.keys.maxSlotCount)), yielder: &p.yielder}
 	p.marks.allocateBits()
 	bucketIndex := 0
 	p.runStep = func() (*output, error) {
@@ -113,6 +114,7 @@ func (p *pass) markSuperseded(entries []byte) {
 			hash, number := decodeEntry(entries[index*entryBytes:])
 			pending[index].hash, pending[index].offset = hash, int64(number)
 		}
+		p.yielder.yieldIfDue()
 		p.keys.loadSlots(pending)
 		for index := range pending {
 			if previous, _ := p.keys.addKey(pending[index].hash, pending[index].offset); previous >= 0 {

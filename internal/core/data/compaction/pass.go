@@ -58,6 +58,7 @@ type pass struct {
 	marks   markSet
 	spill   *spillFile
 	builder chunkBuilder
+	yielder yielder
 
 	// Work areas for one batch.
 	filter    recordbatch.Filter
@@ -163,7 +164,7 @@ func (p *pass) visitBatch(batch []byte, firstNumber int, visit func(*hashedRecor
 	}
 	pending, isAborted, isMarker := p.lookahead[:0], p.scanner.isAborted(batch), recordbatch.Header(batch).IsMarker()
 	visitPending := func() {
-		if p.keys.slots != nil {
+		if p.yielder.yieldIfDue(); p.keys.slots != nil {
 			p.keys.loadSlots(pending)
 		}
 		for index := 0; index < len(pending) && !isStopped; index++ {

@@ -48,6 +48,8 @@ type Config struct {
 	GetAgreedTime func() time.Time
 	// ObserveTransfer is pacing.Meter.ObserveTransfer for the node's appends.
 	ObserveTransfer func(exceedsReservation bool) (delaysAppends bool)
+	// YieldThread, if set, lets the threads that wait for the caller's core run first.
+	YieldThread func()
 }
 
 // Stats holds the counters and gauges of a Service.
@@ -185,7 +187,10 @@ func (s *Service) runPaced(running *pass, done func(*output, error)) {
 	if s.queue == nil {
 		s.queue = s.config.Scheduler.NewReadQueue("compaction")
 	}
+	// A step that yields for this long still keeps the reserved rate.
+	maxYieldTime := time.Duration(float64(s.config.Limits.ReadBytes) / 2 / s.getReservedRate() * float64(time.Second))
 	s.queue.Post(func() {
+		running.yielder = yielder{clock: loop, yieldThread: s.config.YieldThread, deadline: loop.Now().Add(maxYieldTime)}
 		previousReadBytes, previousSpillBytes := running.scanner.totalBytes, running.spill.transferredBytes
 		next, err := running.advance()
 		loop.Post(func() {
@@ -195,6 +200,8 @@ func (s *Service) runPaced(running *pass, done func(*output, error)) {
 	})
 }
 
+func (s *Service) getReservedRate() float64 { return minReservedRate + reservedWorkFactor*s.appendRate }
+
 func (s *Service) chargeStep(readBytes, spillBytes int64, next *output) {
 	var writtenBytes int64
 	if next != nil {
@@ -202,5 +209,5 @@ func (s *Service) chargeStep(readBytes, spillBytes int64, next *output) {
 	}
 	s.stats.ReadBytes += uint64(readBytes)
 	s.stats.WrittenBytes += uint64(writtenBytes)
-	s.limiter.ChargeStep(readBytes+spillBytes+writtenBytes, minReservedRate+reservedWorkFactor*s.appendRate, s.config.ObserveTransfer, s.config.Loop.Now())
+	s.limiter.ChargeStep(readBytes+spillBytes+writtenBytes, s.getReservedRate(), s.config.ObserveTransfer, s.config.Loop.Now())
 }
