@@ -175,6 +175,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Fault checks after the event loop, admission and one-copy rebuilds](checks-after-the-speed-work.md)
 - [Checks after the bug fixes](checks-after-the-bug-fixes.md)
 - [Review of changed and narrowed checks](review-of-changed-checks.md)
+- [Intermittent test failures](intermittent-failures.md)
 - [Review of changed tests, read probes and direct I/O](second-review.md)
 - [Review of the source tree, striped catch-up, batches and disaster recovery](third-review.md)
 - [Leads in the Kafka and admin APIs](leads-kafka-api.md)
