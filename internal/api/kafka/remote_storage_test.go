@@ -44,7 +44,8 @@ func (o *heldObject) finishLoad(err error) {
 func (h *harness) addRemoteRecord(groupID identity.GroupID) *heldObject {
 	var content []byte
 	object := &heldObject{harness: h}
-	object.cache = chunkcache.New(chunkcache.Config{Loop: h.replicas.loop, LoadRange: func(_ string, position int64, destinations [][]byte, done func(error)) {
+	object.cache = chunkcache.New(chunkcache.Config{Loop: h.replicas.loop, LoadRange: func(_ string, position, _ int64, allocate func() [][]byte, done func(error)) {
+		destinations := allocate()
 		copy(destinations[0], content[position:])
 		object.loads = append(object.loads, done)
 	}})

@@ -179,17 +179,13 @@ func (s *Service) NewReader(groupID identity.GroupID, partitionID objectstore.Pa
 	}}
 }
 
-func (s *Service) loadRange(key string, position int64, destinations [][]byte, done func(error)) {
+func (s *Service) loadRange(key string, position, sizeBytes int64, allocate func() [][]byte, done func(error)) {
 	check := s.check
 	if check == nil {
 		s.config.Loop.Post(func() { done(errNoStore) })
 		return
 	}
-	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, destinations) }
-	var sizeBytes int64
-	for _, destination := range destinations {
-		sizeBytes += int64(len(destination))
-	}
+	read := func(session *objectstore.Session) error { return session.ReadRange(key, position, allocate()) }
 	s.readPool.RunTransfer(context.Background(), check.store, sizeBytes, read, func(err error) {
 		if err != nil {
 			s.stats.FailedReadCount++

@@ -56,8 +56,9 @@ type Object struct {
 // Config holds the dependencies of a Cache.
 type Config struct {
 	Loop sched.Queue
-	// LoadRange starts to fill destinations, which are consecutive. It and done are called on Loop, in separate tasks.
-	LoadRange func(key string, position int64, destinations [][]byte, done func(error))
+	// LoadRange starts to fill the consecutive buffers that allocate returns. It and done are called on Loop, in separate
+	// tasks. allocate should run elsewhere, because clearing the buffers of a prefetch takes milliseconds.
+	LoadRange func(key string, position, sizeBytes int64, allocate func() [][]byte, done func(error))
 	// Zero selects the default of each size.
 	RequestBytes, CapacityBytes int64
 }

@@ -34,9 +34,9 @@ func newFixture(t *testing.T, seed uint64, capacityRequestCount int64) *fixture 
 	f.loop = f.simulator.NewProcess().NewQueue("loop")
 	f.Cache = chunkcache.New(chunkcache.Config{
 		Loop: f.loop, RequestBytes: requestBytes, CapacityBytes: capacityRequestCount * requestBytes,
-		LoadRange: func(key string, position int64, destinations [][]byte, done func(error)) {
+		LoadRange: func(key string, position, _ int64, allocate func() [][]byte, done func(error)) {
 			f.loadCount++
-			for _, destination := range destinations {
+			for _, destination := range allocate() {
 				position += int64(copy(destination, generateBytes(key, position, len(destination))))
 			}
 			f.loop.PostAfter(loadLatency, func() { done(f.loadErr) })

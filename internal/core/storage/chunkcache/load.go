@@ -51,13 +51,24 @@ func countRequestChunks(chunks []*chunk) int {
 }
 
 func (c *Cache) startLoad(chunks []*chunk) {
-	destinations := make([][]byte, len(chunks))
-	for index, loading := range chunks {
-		destinations[index] = make([]byte, loading.sizeBytes)
+	var sizeBytes int64
+	for _, loading := range chunks {
+		sizeBytes += loading.sizeBytes
 	}
-	c.config.LoadRange(chunks[0].id.key, chunks[0].id.index*c.chunkBytes, destinations, func(err error) {
+	destinations := make([][]byte, len(chunks))
+	allocate := func() [][]byte {
 		for index, loading := range chunks {
-			c.finishLoad(loading, destinations[index], err)
+			destinations[index] = make([]byte, loading.sizeBytes)
+		}
+		return destinations
+	}
+	c.config.LoadRange(chunks[0].id.key, chunks[0].id.index*c.chunkBytes, sizeBytes, allocate, func(err error) {
+		for index, loading := range chunks {
+			if err != nil { // after a timeout, allocate may still be running
+				c.finishLoad(loading, nil, err)
+			} else {
+				c.finishLoad(loading, destinations[index], nil)
+			}
 		}
 	})
 }
