@@ -34,6 +34,23 @@ and refills keep their rates, and an idle cluster still drains as fast as it can
 
 The fourth closes a hazard that the first would have widened. A leader throttles producers that exceed three quarters of the rate of a required copy, and one of 29 receivers has 8.6 MB/s. That was found by reading, and has only a unit test.
 
+## Result
+
+1192b05a ran once on 120 other machines. It has all four rules and other work, so no rule was timed alone. Each cell has the p99.9 in ms of the steady minute before, and of leaving.
+
+| | All clients | Median client | In the leader | Copies, GB/s | Drains, s |
+| --- | --- | --- | --- | --- | --- |
+| f087dade | 44; 86 | 42; 96 | 30; 46 | 3.7 | 26 to 39 |
+| 1192b05a | 79; 79 | 44; 56 | 20; 29 | 3.0 | 31 to 48 |
+
+**The median client's ratio fell from 2.3 to 1.3, and that in the leaders stayed at 1.5.** The pooled ratio of 1.0 means little, because the slowest clients set the steady tail. The second run had no leader like the omitted one, so part
+of the gain belongs to its machines. The spare rate rose from 0.7 to 1.2 GB/s, so the drains were faster than calculated.
+
+## What stands in the way of 1.25
+
+In the second run, leaders had 0.2 slow requests per 1,000 under 10 MB/s, 0.8 up to 50, 1.2 up to 100 and 2.5 up to 200. That is a constant cost per copied byte, or less. A still lower rate would therefore spread as many slow requests over a longer phase, and I did not lower it again.
+Three of the six leaders with the most slow requests had most of them while they copied and their steal time jumped from under 5% to 22 to 41%. A node does not know what its host will grant before it has exceeded that.
+
 ## Not built
 
 | Option | Why not |
