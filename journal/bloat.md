@@ -114,6 +114,38 @@ The last 1 MB of the full run was not profiled, so a slow leak is not excluded. 
 Resident memory grew from 237 to 276 MB. In one node of an earlier run, between 100 and about 4,000 events, the heap's arena went from 10 to 18 MB resident and from 28 to 57 MB reserved,
 the runtime's tables for it from 2.7 to 4.2, what is probably the profiler's table from 0.8 to 1.7, and the program's pages from 33 to 34. So it follows the heap's peak and its fragmentation.
 
+## The heap with every feature, profiled
+
+Two runs saved a heap profile with every sample, at one allocation per 2 kB and per 16 kB. Both had four saturated cores and tmpfs. The first was stopped after 4,060 events. Its heap of five nodes, in MB:
+
+| Events | 100 | 1,090 | 2,080 | 3,070 | 4,060 |
+| --- | --- | --- | --- | --- | --- |
+| All | 29.5 | 30.9 | 31.5 | 29.8 | 31.4 |
+| Pooled TLS buffers | 3.5 | 3.8 | 4.1 | 2.4 | 3.8 |
+| Arrays of Raft logs | 0.12 | 0.24 | 0.19 | 0.27 | 0.32 |
+
+| Cause | Fix |
+| --- | --- |
+| A `sync.Pool` has a cache per processor, so heartbeats kept a TLS buffer of 264 kB in each one that had handled any. The least of six readings still had 9 to 15 on five nodes, a range of 5% of the heap. That run had four processors, and the failed one had eight. | One buffer is outside the pool, and serves whenever no other is in use. Eleven samples of a nearly idle cluster then stayed within 2.7%, including the growth of its history. |
+| A Raft log that never becomes empty kept the arrays of its largest burst. | A compaction replaces an array that is eight times too large. |
+
+With both fixes and eight processors, the full run passes with its limits unchanged. Their separate effects on it were not measured.
+
+| Events | 100 | 1,090 | 2,080 | 3,070 | 4,060 | 5,050 | 6,040 | 7,030 | 8,020 | 9,010 | 10,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Heap, MB | 29.19 | 30.66 | 30.70 | 30.70 | 30.82 | 31.16 | 31.55 | 31.03 | 31.42 | 31.23 | 30.99 |
+
+That is 6.2% at the end, and 8.1% at most. The larger pages of the finer profile kept three or four more TLS buffers in every sample; without it the first sample is 28.3 MB. Each of the largest sites of growth has a bound:
+
+| Site | Growth of five nodes | Bound |
+| --- | --- | --- |
+| The dashboard's usage and points | 0.5 to 0.8 MB | 30 minutes, which the run just reached |
+| The input buffers of `crypto/tls` on long-lived links | 0.3 MB | The largest record, per link |
+| The runtime's goroutine and wait descriptors | 0.3 MB | Per processor |
+| Latency histograms and stage totals | 0.2 MB | Their buckets |
+
+The profile resolves about 50 kB per site, which is one byte per node and event. A slower leak is not excluded. Resident memory grew by 17%.
+
 ## Details: Bloat
 
 The cluster has 12 nodes. Five *observed* nodes keep their processes, and seven are rebuilt concurrently.

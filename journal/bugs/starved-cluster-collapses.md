@@ -39,7 +39,19 @@ The machine's load average was 100 to 250, and each run ended about 90 s after t
 The longer idle timeout was a wrong guess: it saved handshakes, but kept 1,000 links whose heartbeats alone filled the core.
 
 **Still open.** One run of seven did not recover, nor one of three later ones; the other two took 9 and 21 s. In that run, nodes entered the starved state 75 times in a minute, and
-closed 464 links for silence. So they probably leave it while their peers are still late. A hold time that doubles with each relapse is the next thing to try.
+closed 464 links for silence. So they probably leave it while their peers are still late.
+
+**Second attempt.** A node that was starved again within a minute stayed so for 15 s, doubling up to 60. Three busy loops of high priority stood in for the 200, and the machine's load average was 45 to 180.
+
+| Nodes on one core | Healthy within 80 s: without; with the hold | Links closed for silence: without; with |
+| --- | --- | --- |
+| 60, four such clusters at once | 0 of 2; 0 of 2 | 423, 457; 371, 544 |
+| 64, two at once | 0 of 4; 0 of 4 | 407 to 534; 231 to 446 |
+| 60, alone | Not run; 1 of 1, after 12 s | 27 with the hold |
+
+It recovered no cluster more, and delays failovers, so it was not kept. In a collapse of 85 nodes, handshakes took only a tenth of the CPU time, and most of the rest went to frames and their system calls.
+That cluster had 2,000 to 2,500 sockets, where the one of 60 that recovered had 428, and its nodes had 0 to 78 replicas instead of 35 each. So placement around unhealthy nodes probably widens the mesh until its heartbeats fill the core.
+The next attempt should keep new groups in their copysets while many nodes are starved.
 
 **Cost.** A starved node notices a silent peer after 5 s instead of 1 s.
 
