@@ -121,7 +121,7 @@ whatever the load. At 250 MB/s, 10 GB take 40 of the guaranteed 60 s. The settin
 | 1 | A group that cannot lose another voter | 250 MB/s | Smallest |
 | 2 | A lagging replica | 250 MB/s | Smallest |
 | 2 | The replicas of an unreachable node | 250 MB/s for all their receivers together | Smallest |
-| 3 | The replicas of a draining node | The same | Largest |
+| 3 | The replicas of a draining node | The same, or [less if many drain](drain-pacing.md#changes) | Largest |
 | 3 | For a refill, or a higher replica count | 250 MB/s | Largest |
 | 3 | Either, with remote storage | [By their size](../docs/storage.md#segments) | Largest |
 | 4 | Only for balance | 42 MB/s | Largest |

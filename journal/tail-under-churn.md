@@ -139,7 +139,7 @@ this host was quiet. The slowest 120 appends lie within 12 ms of each other, whi
   One candidate is the backlog reader, which yielded to the tail and so may have read for more of the phase. That is since reverted, without another run.
 - A slow disk also prolongs checkpoints, so their share overstates them as a cause. They do force the writeback that congestion has postponed, for about a third of the replicas in 10 s: by calculation 30 MB/s, beside 380 of copies.
 - A node of this setup cycles through its WAL budget in about 30 s, which is also the period of [the disk's slow episodes](disk-scheduling.md#the-disk-slows-down-every-30-s). Those were put down to the host. Neither a run with another budget
-  nor postponing checkpoints under congestion has been tried.
+  nor postponing checkpoints under congestion had been tried. [A later trace](writeback-bursts.md) cleared the checkpoints.
 
 ## Three sets of runs
 
