@@ -20,7 +20,7 @@ All runs are `bench/run.sh --rate 20000 --rebuilds 3 --duration 30s` on a 32-cor
 | The worst such second | 401 | 100; 59 | 126; 122 | 54; 37 | 27 | 11.2 |
 | A stall of the host | 1,949 | Under 50 | 0; 0 | 12; 2 | 27 | 3.1 |
 
-The WAL adds 100 MB/s to each row. The guess was wrong: the steady seconds with a high tail had 40 to 100 syncs and unlinks, and the fast one 240. There are three other causes.
+The WAL adds 100 MB/s to each row, and commits above 1 MiB are not counted. The guess was wrong: the steady seconds with a p99 over 100 ms had 30 to 120 syncs and unlinks, and the fast one 240. There are three other causes.
 
 ## 1. A second descriptor
 
@@ -59,9 +59,9 @@ window shrank above 220 MB/s. Its churn p99.9 was 201 and 162 ms against 159 and
 
 ## 3. Stalls of the host
 
-The delays of 2 to 9 s came in the two runs whose cores waited longest for the host. For 4 to 9 s the device completed under 50 commits a second and a few MB of bulk work, with 2 to 5 MB of it queued. No schedule inside the machine avoids that.
+The delays of 2 to 9 s came in the two runs whose cores waited longest for the host. For 4 to 9 s the device completed under 50 small commits and mostly under 50 MB of bulk writes a second, with 2 to 5 MB of bulk work queued. No schedule inside the machine avoids that.
 
 ## What stands in the way of a ratio of 2
 
-With the fix, the ratios were 5.0 and 3.5. In the worst second of each run, the disk accepted 205 and 55 MB/s of copies, with seven or more MB queued in the first, while the guarantee asks for 167. A commit passes that queue three times,
-for its data, its inode and the flush. So this disk cannot always give eight nodes both fast commits and the guaranteed refill, and the guarantee comes first. Even the one run that gave it up on a mostly fast disk had a ratio of 2.6.
+With the fix, the ratios were 5.0 and 3.5. In the worst second of each run, the disk accepted 205 and 55 MB/s of copies, with 7 MB queued in the first, while the guarantee asks for 167. A commit passes that queue three times,
+for its data, its inode and the flush. So this disk cannot always give eight nodes both fast commits and the guaranteed refill, and the guarantee comes first. Even the best run without open windows had a ratio of 2.6.
