@@ -89,6 +89,8 @@ type output struct {
 	result *partition.PassResult
 	// removesRecords is set for the chunk that installs its segment.
 	removesRecords bool
+	// chunkCommand lacks only its time, so that the event loop need not copy the chunk.
+	chunkCommand []byte
 }
 
 // isLast reports whether the pass ends with o.
@@ -98,7 +100,8 @@ func (o *output) encode(now time.Time) []byte {
 	if o.result != nil {
 		return partition.EncodeFinishPass(*o.result, now)
 	}
-	return partition.EncodeRewriteChunk(o.chunk, now)
+	partition.SetCommandTime(o.chunkCommand, now)
+	return o.chunkCommand
 }
 
 // newPass returns a pass that may create the file spillPath. Its owner must call close.
@@ -297,6 +300,7 @@ func (p *pass) buildChunk() (*output, error) {
 		p.builder.addBatch(batch, kept)
 	}
 	next := &output{removesRecords: p.builder.isComplete(), chunk: p.builder.takeChunk()}
+	next.chunkCommand = partition.EncodeRewriteChunk(next.chunk, time.Time{})
 	if p.chunkStartBytes = p.scanner.totalBytes; next.removesRecords {
 		p.beginGroup(p.groupEnd)
 	}

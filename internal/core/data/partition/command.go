@@ -101,9 +101,14 @@ func EncodeTrim(offset int64, now time.Time) []byte {
 	return encodeCommand(commandTrim, now, binary.LittleEndian.AppendUint64(nil, uint64(offset)))
 }
 
+// SetCommandTime replaces the time of an encoded command that has not been proposed.
+func SetCommandTime(command []byte, now time.Time) {
+	binary.LittleEndian.PutUint64(command[1:], uint64(now.UnixMilli()))
+}
+
 func encodeCommand(kind commandKind, now time.Time, bodyParts ...[]byte) []byte {
 	header := [commandHeaderBytes]byte{byte(kind)}
-	binary.LittleEndian.PutUint64(header[1:], uint64(now.UnixMilli()))
+	SetCommandTime(header[:], now)
 	parts := append(make([][]byte, 0, 3), header[:])    // on the stack
 	return bytes.Join(append(parts, bodyParts...), nil) // Join does not zero the result first
 }
