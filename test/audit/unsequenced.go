@@ -91,7 +91,8 @@ func (r *run) startDefaultProducers(ctx context.Context) (stopProducers func()) 
 	if index < 0 {
 		return producers.stop
 	}
-	for _, listsTopics := range []bool{false, true} {
+	// The previous release omits a drained node from the list, which duplicates batches.
+	for _, listsTopics := range []bool{false, r.isFinalized.Load()} {
 		producers.start(func(stop context.Context) {
 			if err := r.streamRecords(stop, r.libraries[index], listsTopics); err != nil {
 				r.addViolation("client-error", "librdkafka without idempotence: %v", err)
