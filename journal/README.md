@@ -12,6 +12,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [Huge pages for a busy node](huge-pages.md)
 - [Spacing the responses to tailing consumers](fetch-delay.md)
 - [Replication batches](replication-batches.md)
+- [Packets and wake-ups per record](packets.md)
 - [Recovering from an orderly reboot with four of five voters](reboot-rule.md)
 - [Trusting unproven disks](trust-disk.md)
 - [Backups from a time with one or two voters](small-configurations.md)

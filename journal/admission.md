@@ -71,6 +71,22 @@ Not built:
 - Holding an acknowledgement for the follower's own next batch. Two nodes that follow each other would wait for each other.
 - Heartbeats inside message frames. They are about 40 of a node's 2,800 frames a second.
 
+## The wait of a lightly loaded leader
+
+On 120 machines a typical Produce request waited 0.8 ms for its batch in one run, and 0.2 to 0.3 ms in a later one, of a p50 of 14 to 16 ms at the client. `BenchmarkConfirmations` simulates such a leader, here with a round trip of 2 ms and syncs of 0.5 ms:
+
+| A batch waits at most | Append p50 / p99, ms | Frames per append |
+| --- | --- | --- |
+| **8 ms** | 4.3 / 6.9 | 7.1 |
+| 2 ms | 3.6 / 5.5 | 8.5 |
+| 1 ms | 3.5 / 4.6 | 9.4 |
+| Not at all | 3.5 / 4.0 | 9.8 |
+
+No wait would gain up to 0.8 ms for 39% more frames. Over half of those machines' CPU time is outside the process and [probably follows packets](packets.md), and more batches in flight were slower [on real ones](#variants-on-12-machines), so the rule stays. The variants did not run on the 120 machines.
+
+The aim for p50 is 1.2 times the floor's. The later runs had 14.0 to 14.7 ms in their steady phases, and the floor on other machines 11.6 to 11.9, which gives 1.18 to 1.27. The leader has 3.0 to 3.3 ms of that, against 2.5 for a round trip and a sync.
+The rest is the client's: most records wait for its whole linger of 10 ms, where the floor's periodic batches hold them for half of that.
+
 ## Distance
 
 | Rule | Result |

@@ -15,7 +15,7 @@ the median latency of appends, 200 µs per request in progress, and 30 ms. A con
 | A fixed delay | Not built. It would multiply the latency of readers on a fast node. |
 | A budget of responses per second | Not built, for the same reason. |
 | A delay of up to 50 ms | Not kept. Linux acknowledges a request separately after 40 ms, which by calculation cancels the saved packets. |
-| `TCP_QUICKACK` off after each slow response | Not built. It saves a packet only where a fast response follows a slow one, and costs a system call. |
+| `TCP_QUICKACK` off after each slow response | [Built later](packets.md). It saves a packet where a fast response follows a slow one. |
 | The median latency of appends, up to 30 ms | Built. |
 
 The delay was measured only together with [the other changes](lanes.md#result). Its own gain is an estimate: a third fewer requests at an append latency of 40 ms, for 10 ms more of a reader's latency.

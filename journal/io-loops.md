@@ -121,7 +121,20 @@ Three alternating runs of 10 s without churn, on a quiet machine:
 | e64a86b | 9.3 to 9.5 | 3.9 to 4.1 | 14 to 16 |
 
 So the I/O loops are the whole difference, and buy about 0.5 ms of p50 with half a core per node. The threshold stays: only a machine with spare cores has them, and without them the p50 is above the last release's.
-A threshold on the length of a pass instead of the busy time was not built.
+
+Commit 6889a4c7, which f88cb05b reverts, started the I/O loops only above 90% busy, or once passes of over 1 ms took half of the time. Three alternating runs on the quiet machine, with 8 s of steady state and two rebuilds.
+The second run at 70% had 22% steal.
+
+| Threshold | User and system time of the median node, % of a core | Core loop busy, % | Steady p50; p99.9, ms | Churn p99.9, ms |
+| --- | --- | --- | --- | --- |
+| **70%** | 148, 111, 161 | 44, 49, 36 | 4.6, 11.4, 3.8; 18, 61, 14 | 28, 49, 28 |
+| 90% or long passes | 114, 114, 111 | 71, 71, 69 | 5.1, 5.0, 5.0; 22, 22, 21 | 31, 41, 107 |
+
+The saturated rates of one and three nodes did not differ beyond their spread. I expected short passes to cost no latency, but the single loop saved 26% of the CPU time for 20 to 50% more at p99.9. Latency comes first, and those cores were idle.
+
+**So the aim of no additional CPU time at this load is missed, because a request crosses two more threads.** With two I/O loops forced on one of three nodes, at 4,000 appends/s on shared cores, that node took 238 µs and 2.6 context switches
+per append, against 169 and 1.0. Of the added samples, 57% were in the runtime's scheduler and its futex calls, and 17% in the reads' confirmation on the I/O loops. At 6,000/s, none, one and two loops took 90, 118 and 141 µs, in one noisy run each.
+Loops that block in their own `epoll_wait` would save the scheduler's part but not the wake-up, and were not built.
 
 ## Details: Event loops
 

@@ -109,7 +109,25 @@ Each cell has the p50 and p99 of a confirmation in ms. An append takes 2.7 to 3.
 The last row is the bare round trip, and delivers a record 1 ms sooner at p50. It is not the default, because its frames grow with the readers, and on 120 machines readers were 25 to 160 ms behind at p99.9.
 The third row would hedge on the ordinary noise of a real round trip, which the simulation lacks. The larger cause was that [each leader change reconnected the consumers](stalled-leaders.md#what-a-handover-costs-clients).
 
-Ten nodes with one reader now send 8.5 frames per append at 200 appends/s per node, and 11.1 at 20. Heartbeats are 2.3 of the latter. Halving them on links with traffic would delay the reports of stalls, and was not built.
+Ten nodes with one reader now send 8.5 frames per append at 200 appends/s per node, and 11.1 at 20 ([since 10.6](packets.md)). Heartbeats are 2.3 of the latter. Halving them on links with traffic would delay the reports of stalls, and was not built.
+
+## What keeps readers near 1.5 times the append
+
+In 13 phases of two later runs on 120 machines, the readers' p99.9 was 1.24 to 1.49 times the append's in ten, and 1.56, 1.61 and 2.6 in the others. The slowest 1% of the steady Fetch requests took 17 to 19 ms
+in the leader, and those of Produce 23 to 26, most of it for the quorum. Both wait for the same stalled majority, and a record can meet one stall at its commit and another at a confirmation.
+
+The simulation above, at a round trip of 2 ms, shows how little of that is a wait of ours. All four followers stall for 5% of the time, and 5% of the leader's syncs take 8 ms on average. A reader's time counts from the append's start. One seed, p50 / p99 in ms:
+
+| Variant | Append | Confirmation | Reader | Frames per append |
+| --- | --- | --- | --- | --- |
+| **As built** | 3.5 / 6.0 | 3.8 / 8.0 | 5.9 / 12.1 | 7.4 |
+| No Fetch waits for a batch | 3.5 / 6.0 | 2.9 / 7.3 | 6.0 / 12.2 | 8.5 |
+| It waits at most 3 ms | 3.5 / 6.0 | 3.8 / 7.8 | 5.9 / 12.1 | 7.4 |
+| A response waits at most 2 ms for the follower's sync | 3.5 / 6.0 | 3.8 / 8.4 | 5.9 / 12.3 | 7.4 |
+| All peers are probed after 1 ms and one round trip | 3.5 / 6.0 | 3.8 / 7.0 | 5.9 / 11.3 | 7.5 |
+
+The followers' syncs take no time there. With uneven disks on all nodes and no stalls, the fourth row took the reader's p99 from 13.3 to 13.2 ms, and the second to 11.3.
+So none gains a reader more than 2 ms, and on the machines readers are 10 to 54 ms behind at p99.9, in one phase 108. Nothing was changed. Only a read without a confirmation would avoid the second stall, and it would not be linearizable.
 
 ## A wait of 100 ms after a leader change
 

@@ -49,6 +49,10 @@ samples below any function of the timings.
 - A later profile had 1.1%, 2.9% and 2.6% for the three workloads, and 1.4% for eight nodes with readers at 10,000 appends/s. Two changes gained nothing and were dropped:
   adding 32 traces and 256 sizes to the totals together, and letting the core loop write only one cache line of a trace. With both, `requests` had 3.3% and `light` 2.6%.
   The misses moved to the buffers. So the aim of 2% holds for the reference load, and not for one-record requests without readers or peers.
+- On 120 machines under the reference load, the timings had 0.9% of the profiles of five servers.
+- **For saturated one-record requests the profile understates the cost,** contrary to the guess above. It shows 3.0%. Two nodes of two processors ran at the same time on the same cores, one of them built without the timings.
+  The other took 4.5% more CPU time per request (16 pairs, standard error 0.6). With the clock reads in both, but nothing recorded in one, the difference was 1.8% (12 pairs, 0.6). So the clock reads and their stores, of which the last falls on
+  a request that has left the cache, exceed the aim by themselves. Only timing a sample of the requests would meet it, and that would miss most of the slowest ones.
 
 ## The busiest topics
 

@@ -58,3 +58,13 @@ need a non-blocking TLS layer, and was not built.
 
 Five nodes with 62 partitions and `GOMAXPROCS=1` idled beside five of 00061e2 for 20 s. Each took 2.1 ms of CPU time and 28 context switches a second, against 1.7 and 18. Under `perf` it was 4.4 against 3.6 ms.
 Heartbeats and their sockets are most of both. The profile has no large new part: `/proc/stat` for the steal time has 3%, and the tasks that leaders plan each second 3%. The difference is 0.04% of a core, and nothing was changed for it.
+
+A later comparison had 100 partitions and TLS. In three pairs a node took 3.6, 3.6 and 3.3 ms a second, against 3.1, 3.1 and 2.8. Of a gap of 13% under `perf`, the maintenance pass had 3 points, `/proc/stat` of 32 cores 3,
+and the runtime's monitor thread 2. The node now sends [10 bare TCP acknowledgements](packets.md) a second instead of 14, which loopback hardly charges for.
+
+At 300 appends/s from default clients with three readers, five nodes take less than those of 00061e2 beside them, at a p50 within 0.3 ms:
+
+| `GOMAXPROCS` | ms of CPU time per append: 00061e2 | Now | Context switches per append: 00061e2; now |
+| --- | --- | --- | --- |
+| 1 | 3.08, 2.71, 3.24 | 2.89, 2.51, 2.95 | 45; 35 |
+| 2 | 3.31, 3.11, 3.24 | 3.00, 2.82, 3.03 | 45; 35 |
