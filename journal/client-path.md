@@ -31,7 +31,7 @@ franz-go connection. The omission must end, because only a client can show the r
 
 In the two slow runs that were traced, one client sent its refresh to the faulty node, as one in six does, and dialed it twice for 10 s. The fault ended first. No response can steer that choice.
 A hint could replace the broker's address, but franz-go accepts one only with a newer leader epoch, which a healthy partition does not have. So 25 s for every client needs a diagnosis within 5 s, and
-that would blame nodes for ordinary retransmissions.
+that would blame nodes for ordinary retransmissions. Three later runs took 16.2, 31.5 and 31.5 s.
 
 **Logins.** A related livelock: after a restart, 3,000 clients at a round trip of 800 ms each needed 3.2 s to log in, and were evicted after 3 s. The older half of the 1,024
 pending logins is now exempt, so some always finish. All were connected 17 s after the restart, with 2,625 evictions, in one run. A longer timeout for all would have let

@@ -153,6 +153,20 @@ their 100 s. With about 90,000 topics a node had 500 MB, `status` took 3.7 s, an
 
 Three nodes refused the 385,394th group with ten offsets, after 82 s, and `status` named the full shard. One node had peaked at 1 GB. ListGroups then exceeded its limit of 32 MiB, by its error code, and failed.
 
+## The three costs, measured again
+
+Six nodes with two processors each shared four cores and tmpfs, with topics of 25 partitions and three replicas. The figures are the CPU time of all nodes without their idle use, in one run each. The second pair shared those cores with a soak test.
+
+| Operation | 10,000 partitions | 50,000 | Ratio | Beside the soak test |
+| --- | --- | --- | --- | --- |
+| A move of a drain | 2.14 ms | 2.46 ms | 1.15 | 2.54 and 2.88 ms: 1.13 |
+| One of 200 sequential creations of 10 partitions | 65 ms | 89 ms | 1.36 | 74 and 113 ms: 1.53 |
+
+The growth of a creation is spread over garbage collection, storing the view and copying the list of assignments. None has more than a sixth of the time, so nothing was changed.
+
+A consumer of all partitions has 1,667 or 8,333 on each connection. In `BenchmarkFetchAmongIdlePartitions` with those counts, three runs each, a Fetch with a session took 28 to 29 µs and 26 to 30 µs. Without a session it took
+0.32 to 0.36 ms and 1.6 to 2.2 ms, five times as long, because the request lists every partition. On the real nodes, the cost of one such consumer at 50,000 partitions was below the variation of their background work.
+
 ## What still holds the loop
 
 - A voter of the controller group applies a creation in one task, about 10 µs per partition.

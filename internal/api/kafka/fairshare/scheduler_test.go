@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/churnlog/churnlog/internal/base/quota"
+	"github.com/churnlog/churnlog/internal/testing/knownbug"
 )
 
 const (
@@ -268,4 +269,25 @@ func TestTenantsAreBoundedAndExpire(t *testing.T) {
 		require.Zero(t, m.scheduler.GetRateLimit(m.now))
 	}
 	require.Empty(t, m.scheduler.tenants)
+}
+
+// Each connection passes the limit with one request per maxWaitTime, which together exceed the capacity.
+func TestQuietTopicIsProtectedFromManyWaitingRequests(t *testing.T) {
+	m := newModel()
+	quiet := m.startQuietClient("")
+	m.runFor(5 * time.Second)
+	noisy := m.startClient("", "bulk", quota.Produce, 100, largeBytes, 4*testCapacity)
+	m.runFor(5 * time.Second)
+	for range 50 {
+		for range 100 {
+			flow := m.scheduler.NewFlow("", quota.Produce)
+			flow.RecordRequest("bulk", 0, m.fixedLatency, m.now) // its first request would pass the limit
+			noisy.freeFlows = append(noisy.freeFlows, flow)
+		}
+		m.runFor(time.Second)
+	}
+	m.runFor(30*time.Second, quiet)
+	knownbug.ExpectFailure(t, "noisy-topic-delays-quiet-topic", "is not less than", func(t require.TestingT) {
+		require.Less(t, quiet.getP99(), time.Second)
+	})
 }
