@@ -70,8 +70,11 @@ done
 format_address() { echo "${hosts[$1]}:$((base_port + 3 * $1 + $2))"; }
 
 # list_server_addresses PORT_OFFSET prints at most 16 addresses, spread over the servers.
+# For Kafka it prints all, because `apache-kafka` waits for as many brokers as it has addresses.
 list_server_addresses() {
-	for server_index in $(seq 0 $(((server_count + 15) / 16)) $((server_count - 1))); do format_address "$server_index" "$1"; done | paste -sd,
+	local step=$(((server_count + 15) / 16))
+	if is_kafka; then step=1; fi
+	for server_index in $(seq 0 "$step" $((server_count - 1))); do format_address "$server_index" "$1"; done | paste -sd,
 }
 
 # Kafka's controllers run on the first three clients.
