@@ -51,6 +51,17 @@ leader change. A new connection to an overloaded node now starts at 64 KiB and d
 **Disks are not divided.** In `make test-volumes`, an unthrottled producer brought all disks to 93% or more. The slowest 1% of another topic's appends spent 49 ms in a node, but its p99 was 362 ms at the client,
 and its worst delay 0.8, 1.2 and 6.4 s in three runs. The cause is probably the disk limit, which refuses every topic of a node, and the client's backoff.
 
+## On a quiet machine
+
+`bench/tenants.sh` ran six times on an otherwise idle 32-core machine, before the change of the next section. The quiet user's append p99 alone was 11.6 to 12.1 ms, and once 25.
+
+| The other user | Quiet append p99, ms |
+| --- | --- |
+| Appends | 18.7, 21.1, 186.9, 21.8, 21.1, 25.2 |
+| Reads | 20.6, 32.9, 19.9, 20.7, 23.4, 29.6 |
+
+**5 of these 12 miss the aim of twice the p99 alone.** The 186.9 ms were not traced. [Many waiting requests](bugs/noisy-topic-delays-quiet-topic.md) also still pass the limit.
+
 ## A capacity that changes
 
 The capacity was measured once, when a limit started. The model had a constant one, and so showed none of the failures above. With a varying one it showed two:

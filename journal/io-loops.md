@@ -130,7 +130,10 @@ The second run at 70% had 22% steal.
 | **70%** | 148, 111, 161 | 44, 49, 36 | 4.6, 11.4, 3.8; 18, 61, 14 | 28, 49, 28 |
 | 90% or long passes | 114, 114, 111 | 71, 71, 69 | 5.1, 5.0, 5.0; 22, 22, 21 | 31, 41, 107 |
 
-The saturated rates of one and three nodes did not differ beyond their spread. I expected short passes to cost no latency, but the single loop saved 26% of the CPU time for 20 to 50% more at p99.9. Latency comes first, and those cores were idle.
+The saturated rates of one and three nodes did not differ beyond their spread. With 70% (eed68f88), one node took 253, 214 and 225 thousand requests/s, 722, 606 and 677 thousand batches/s, and 1,870, 2,022 and 2,018 MB/s.
+With 90% it took 259, 250 and 286; 726, 777 and 851; and 1,943, 2,055 and 2,257. Those runs lasted 2 s.
+
+I expected short passes to cost no latency, but the single loop saved 26% of the CPU time for 20 to 50% more at p99.9. Latency comes first, and those cores were idle.
 
 **So the aim of no additional CPU time at this load is missed, because a request crosses two more threads.** With two I/O loops forced on one of three nodes, at 4,000 appends/s on shared cores, that node took 238 µs and 2.6 context switches
 per append, against 169 and 1.0. Of the added samples, 57% were in the runtime's scheduler and its futex calls, and 17% in the reads' confirmation on the I/O loops. At 6,000/s, none, one and two loops took 90, 118 and 141 µs, in one noisy run each.
