@@ -135,6 +135,8 @@ With both fixes and eight processors, the full run passes with its limits unchan
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Heap, MB | 29.19 | 30.66 | 30.70 | 30.70 | 30.82 | 31.16 | 31.55 | 31.03 | 31.42 | 31.23 | 30.99 |
 
+![Each quantity against the number of node events, with its limit](../docs/bloat.svg)
+
 That is 6.2% at the end, and 8.1% at most. The larger pages of the finer profile kept three or four more TLS buffers in every sample; without it the first sample is 28.3 MB. Each of the largest sites of growth has a bound:
 
 | Site | Growth of five nodes | Bound |
@@ -165,7 +167,7 @@ replica, so that placement does not affect the result. Each quantity is their su
 All runs are on two otherwise idle 8-core virtual machines, whose speeds differ.
 
 ```sh
-churnlog-soak bloat --group-changes=false --plot docs/bloat.svg
+churnlog-soak bloat --group-changes=false
 churnlog-soak bloat --node-churn=false
 ```
 
@@ -191,8 +193,6 @@ and resident memory by 17%. With a `GOMAXPROCS` far above 8, the heap [exceeds t
 | `metric_series_count` | 967 | 967 | 967 | 967 |
 | `peer_count` | 6 | 6 | 6 | 11 |
 | `restart_us` | 19,615 | 20,262 | 19,666 | 20,757 |
-
-![Each quantity against the number of node events, with its limit](../docs/bloat.svg)
 
 The [scrub](../docs/troubleshooting.md#disks) opens every segment, which can cause a peak of descriptors.
 
