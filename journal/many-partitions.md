@@ -87,6 +87,23 @@ The aim is a p99 of at most twice that with 400 partitions, at 40 MB/s. `bench/n
 A profile showed one periodic burst on the core loop. The maintenance pass took 33 ms of each second in steps of 1.6 ms, with pauses of 1 ms, so for 50 ms the appends had two fifths of the loop.
 A node that applies 1,000 entries/s now spreads the pass over 600 ms, in steps of 64 replicas. An idle node keeps the few large steps, and one that must give up its leaderships too.
 
+Two commits ran alternately on a quiet 32-core machine: three nodes on one disk, with default clients and three readers. The second has the spread pass, but also other work, including the end of
+an experimental policy for the I/O loops. So the table does not show the gain of that change alone. Latencies are in ms.
+
+| | 4407b93c | fcbedb78 |
+| --- | --- | --- |
+| 400 partitions: p50 | 12.3; 11.5; 10.8 | 9.8; 10.0; 9.1 |
+| p99 | 21.3; 20.1; 18.6 | 17.3; 17.5; 16.3 |
+| p99.9 | 26; 25; 21 | 20; 21; 19 |
+| 10,000 partitions: p50 | 14.1; 13.1; 11.9 | 12.7; 13.0; 12.0 |
+| p99 | 76.7; 71.9; 23.8 | 34.8; 27.1; 23.8 |
+| p99.9 | 109; 176; 33 | 52; 38; 44 |
+| **Ratio of the p99s; the aim is 2** | 3.6; 3.6; 1.3 | **2.01**; 1.55; 1.46 |
+| CPU seconds of a node, with 400; with 10,000 | 24; 103 to 107 | 31 to 33; 103 to 107 |
+
+The aim holds in two runs, and is missed narrowly in one. Both p99s include the clients' linger of 10 ms, which lowers the ratio, and the measured times are 15 and 45 s.
+The slow seconds come in runs of 3 to 11, which a pass in every second cannot explain. Checkpoints, the shared disk and [the collapse of the heap](huge-pages.md#the-stalls-measured) have that pattern. Which of them it is was not traced.
+
 | Tried, on the shared machine | Samples in two runs each |
 | --- | --- |
 | The pass prefetches eight replicas and their machines | 814 and 863 became 801 and 826. Dropped. |
