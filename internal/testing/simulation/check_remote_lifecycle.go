@@ -160,6 +160,12 @@ func (l *lifecycle) chooseReplica() (*machine, replica.Status) {
 	return m, status
 }
 
+// waitForOwnerToken returns when a garbage collection has written the current token and committed the next.
+func (l *lifecycle) waitForOwnerToken() {
+	token := l.view.Settings.RemoteStore.OwnerTokens[0]
+	l.waitForEvent("a garbage collection", func() bool { return l.view.Settings.RemoteStore.OwnerTokens[0] != token })
+}
+
 // createTopicDuringListing uploads a segment between the start of a garbage collection and its listing. checkMark judges the result.
 func (l *lifecycle) createTopicDuringListing() {
 	for _, p := range l.listProcesses() {
@@ -170,8 +176,7 @@ func (l *lifecycle) createTopicDuringListing() {
 			return p.machine.drawQueueDelay(queueName)
 		})
 	}
-	token := l.view.Settings.RemoteStore.OwnerTokens[0]
-	l.waitForEvent("a garbage collection", func() bool { return l.view.Settings.RemoteStore.OwnerTokens[0] != token })
+	l.waitForOwnerToken()
 	l.runFor(auditInterval)
 
 	l.topicID = identity.NewToken(l.random)
@@ -353,6 +358,11 @@ func (l *lifecycle) runCopy(isForked bool) {
 			}
 		}
 	}
+	// The original writes a token that the copy does not know. Its later marks would hide those of the copy.
+	for range 3 {
+		l.waitForOwnerToken()
+	}
+	l.setStoreError(errStoreOutage)
 	for _, duplicate := range d.machines {
 		d.restartMachine(duplicate)
 	}

@@ -52,7 +52,7 @@ type remoteWorkload struct {
 	localStartOffsets map[identity.GroupID]int64
 	checkedIndexes    map[segment.RemoteObject]bool
 	hasCollected      bool
-	// lastingErr fails all requests after the random faults have stopped.
+	// lastingErr fails the requests of the original cluster after the random faults have stopped.
 	lastingErr error
 	// runsPreviousRelease makes the founder create a cluster of version 3.
 	runsPreviousRelease bool
@@ -182,8 +182,10 @@ func (w *remoteWorkload) injectStoreFault() {
 
 func (w *remoteWorkload) audit() {
 	if !w.simulation.isInjectingFaults {
-		for _, backend := range w.backends {
-			backend.Faults = objectstoretest.Faults{Err: w.lastingErr}
+		for m, backend := range w.backends {
+			if backend.Faults = (objectstoretest.Faults{}); !strings.HasPrefix(m.hostName, drillHostPrefix) {
+				backend.Faults.Err = w.lastingErr
+			}
 		}
 	}
 }
