@@ -108,6 +108,8 @@ Later, with the meter that watches the tail (3518593c) and without it (668858cb)
 
 That shows no gain, and the goal is still missed.
 
+[The next section](#what-the-slow-appends-wait-for) has the cause of much of that.
+
 The Raft log against a file copy, 1.5 million keys, on a replica that only receives:
 
 | Path | Payload | Written to disk | CPU |
@@ -116,6 +118,53 @@ The Raft log against a file copy, 1.5 million keys, on a replica that only recei
 | File copy to a new replica | 231 MB | 232 MB | 1.7 ms/MB |
 
 So the Raft log costs a follower 2.6 times the writes and 3.4 times the CPU of a copy. That is why a segment without a removable record is not rewritten.
+
+## What the slow appends wait for
+
+`bench/compaction/run.sh --keys 1000000 --rounds 4 --baseline 4s` ran once per row on 32 otherwise idle cores, at f35b23be. The stages are the means of the slowest 0.1% in the nodes, in ms.
+
+| Storage | Phase | p50 / p99 / p99.9 | In the node | Admission | WAL sync | Replication | Beside them, and of the time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One disk | Before | 1.29 / 2.31 / 2.99 | 2.3 | 0.14 | 1.1 | 0.88 | |
+| | During | 1.61 / 4.21 / 6.30 | 5.1 | 1.4 | 2.7 | 0.63 | Deletion 40% (9%), collector 30% (11%) |
+| tmpfs | Before | 0.77 / 1.96 / 3.53 | 2.5 | 0.09 | 0.64 | 1.3 | |
+| | During | 0.99 / 5.12 / 8.27 | 5.7 | 1.3 | 1.8 | 1.2 | Collector 10% (12%) |
+
+The guess had been the disk, but the tail doubled without one, and with most cores idle. A trace of the kernel's scheduler on four busy cores showed why. While a node's thread waited over 1 ms for a core,
+that core was mostly running the pass, whose steps take 3 to 20 ms. The kernel wakes the event loop or the WAL's thread on the waker's core, and lets the running thread finish its time slice.
+Pacing changes how often that happens, not how long it takes, which explains why [it gained nothing](pacing-by-the-tail.md).
+
+Each variant alone, in one run of two rounds on the quiet machine. The p99.9 of 13,000 appends is noisy, and the p99 is not. A pass starts up to 1 s after the change of policy, so these rates vary by about 10%.
+
+| Variant | Storage | Before: p99 / p99.9 | During: p50 / p99 / p99.9 | Slowest 1% in the node: all; admission; WAL | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| None | Disk | 2.37 / 3.47 | 1.72 / 4.89 / 11.3 | 5.5; 1.7; 2.9 | 65 |
+| **`sched_yield` after each batch** | Disk | 2.49 / 3.23 | 1.58 / 4.04 / 5.49 | 3.2; 0.56; 1.7 | 52 |
+| A chunk delays no batch of the admission queue | Disk | 2.30 / 3.04 | 1.63 / 4.88 / 10.1 | 5.1; 1.6; 2.7 | 60 |
+| Chunks of 64 KiB | Disk | 2.32 / 3.04 | 1.64 / 3.64 / 5.62 | 3.1; 0.47; 1.9 | 50 |
+| All of those, smaller reads, `GOGC=1000` and encoding off the loop | Disk | 2.38 / 3.31 | 1.63 / 3.86 / 5.86 | 3.9; 1.2; 2.1 | 44 |
+| None | tmpfs | 1.81 / 2.28 | 0.98 / 3.85 / 6.18 | 2.8; 0.17; 0.97 | 81 |
+| **`sched_yield`** | tmpfs | 1.83 / 2.13 | 0.83 / 2.30 / 4.44 | 1.6; 0.15; 0.37 | 68 |
+| Default Kafka 4.4, three rounds | Disk | 12.2 / 19.3 | 3.64 / 20.6 / 30.0 | | 84 |
+| Durable Kafka | Disk | 85 / 91 | 63 / 143 / 156 | | 101 |
+
+The host withheld much CPU time during four more runs, which therefore say nothing: reads of 320 KiB (p99.9 16 ms), `GOGC=1000` (20 ms, and 22 on tmpfs), and all variants on tmpfs (16 ms).
+
+| Option | Verdict |
+| --- | --- |
+| Yield every 100 µs | Chosen. On saturated cores each yield can cost a time slice, so a step stops yielding once it has used half of the time that the reserved rate allows. |
+| A lower priority for the pass's thread | Not built. A collection stops all threads, and would wait for one that saturated cores starve. |
+| Chunks of 64 KiB | Rejected. They gain as much as the yield, and nothing on top of it. One chunk commits at a time, so they would limit a pass to 13 MB/s of output at a commit time of 5 ms. |
+| Encode a chunk off the loop | Chosen. A profile of the leader's loop had 0.14 ms per chunk, and now has none. |
+
+### What stands in the way
+
+**The aim of 1.25 is missed.** With the yield, the p99.9 is 1.7 times that without a pass on the disk, and 2.1 times on tmpfs, where the p99 is 1.26 times. Kafka's ratios are 1.55 and 1.7, of a tail that is 6 and 28 times as high.
+
+A quarter of this tail is 0.8 ms, and any wait that hits one append in a thousand counts in full. The slowest 1% still spend 1.7 ms in the WAL sync, against 0.37 on tmpfs. The one disk takes each chunk six times,
+in three WALs and three segments, and serves one request at a time. Removing the WAL's half needs the file copy that the first decision rejects. One disk per node is not measured.
+
+**The cleaning rate of such small tables is also below Kafka's**: 52 to 65 MB/s against 84 to 101. A pass of 3.5 s there includes the wait for its start, and about 1.7 s in which its rate limit rises from 16 MiB/s.
 
 ## What the checks found
 

@@ -19,3 +19,7 @@ Payloads are not signed, because the uploader reads each object back and compare
 
 The directory backend deleted a directory once it was empty, and accepted that a concurrent write to it could fail, because uploads retry.
 The probe of `remote-storage set` does not retry, and all nodes write to one directory at once. An end-to-end test failed, and 9408c0a fixed it.
+
+One run of `make test-s3` failed, and its output was not kept. 14 runs of the backend's tests and 12 of the end-to-end test on a busy machine did not repeat that, so its cause is unknown.
+They showed one dependence on timing. SeaweedFS accepts a first write at once, but creates its other volumes only 15 s after its start, and blocked the second write for 19 s. A node's request times out after 10 s.
+The tests now start after that second write.

@@ -62,7 +62,7 @@ The tests are those of `remote`, `remotegc`, `chunkcache` and `segment`. The sim
 
 With index objects of 2 to 8 entries, 747 seeds with remote storage passed. Of 100, an index object without its read-back failed 5, and a summary with only its first child's highest timestamp failed 8.
 
-The simulator has no forks or recoveries, and drops the segment deletions of its drills. The tests of `remote` cover those on simulated clusters,
+The simulator then had no forks or recoveries, and dropped the segment deletions of its drills. The tests of `remote` cover those on simulated clusters,
 and an end-to-end test follows the runbooks for a backup, a drill, a restore and a recovery.
 
 The fault harness passed three runs of 100 s with `--remote-storage`, on five nodes. The last two had 233 faults, 11,351 uploads, 1,610 cache misses and 704 deleted objects. Its store had no faults.
@@ -72,7 +72,7 @@ In `make test-volumes`, a partition grew to 1.3 GB on disks of 400 MiB while eac
 ### Repeated at 1770b2ab
 
 Each mutation was written again, and ran seeds 1 to 20, all with remote storage, until the first failure. Those seeds pass without a mutation. Deterministic tests ran for the mutations
-that these seeds missed, and for the move. **The simulator catches 8 of the 21, and only deterministic tests catch the other 13.** So it misses the aim of catching all.
+that these seeds missed, and for the move. The simulator caught 8 of the 21, and only deterministic tests caught the other 13.
 
 | Mutation | First failing seed | A deterministic test that fails |
 | --- | --- | --- |
@@ -97,6 +97,39 @@ that these seeds missed, and for the move. **The simulator catches 8 of the 21, 
 
 The early unlink, the tombstone of a catch-up and the missing pin failed 4, 2 and 1 of 30 seeds before, so the simulator finds at least the first two less often now. The cause is not measured.
 With the early deletion, seed 16 failed for an unrelated [defect of zone reads](same-zone-reads.md), and passes since its fix.
+
+### All of them, in seeds 1 to 100
+
+More random faults would not have helped. Most missed mutations either do their harm only after a second rare event, or need a situation that no run had. So the simulator got two things.
+
+- **Checks of what a node writes**, instead of the loss that may follow: a key contains the digest of its bytes, a mark and a tombstone state only committed deletions, and no unlinked file is in the synced checkpoint.
+- **A last phase** in half of the runs with remote storage. It leads a new partition through fixed situations, on the cluster and with the limits that the seed has left. A fifth of those runs also begin at cluster version 3.
+
+Each mutation ran the 30 seeds with remote storage among 1 to 100, until the first failure. **The simulator catches all 21.** The seeds change with any change of the core.
+
+| Mutation | Failing seed | What finds it |
+| --- | --- | --- |
+| No read-back; no check of `store-id` | 9; 40 | The random faults |
+| Delete after a failed proposal; accept a command for another segment; out of range after a 404 | 97; 32; 4 | The same |
+| No digest in the key; unlink before the checkpoint is durable; tombstone after a failed sync | 4; 4; 45 | The checks of writes |
+| Tombstone for a catch-up | 59 | A follower returns with an exhausted disk |
+| A copy waits while the store is unreachable | 9 | It then has to catch up during an outage |
+| Out of range after an unlink | 9 | The simulation continues inside the `open` of a read, until the file is gone |
+| No pinning | 9 | A reader returns after 1 s for a range that exceeds the cache |
+| Count uploaded bytes twice | 9 | The retained bytes of a topic with only that limit |
+| Use the view from before the listing | 9 | A topic is created and uploaded during a slow listing |
+| Delete by the mark alone; by a mark of another generation; before the deadline | 9; 20; 9 | Forged marks, a trim, and the time until the deletion |
+| Delete an inherited object; read it under the fork's ID | 9; 9 | A fork reads the partition and deletes its topic |
+| Ignore a foreign token | 20 | A copy without a fork does the same |
+| Set a store before cluster version 4 | 46 | The upgrade |
+
+Without a mutation, the 204 such seeds among 1 to 700 pass. The new checks found no defect of the product. The simulator still runs no recovery with data loss: it forges the marks that one would leave.
+
+| First attempt | Why it failed |
+| --- | --- |
+| Repeat the check of the synced files after each unlink | An unlink is not synced, so the synced view still had the file. It found the early unlink only in seed 59. |
+| Wait until the reader's descriptor is closed | The scrub reopens it. 2 of 11 runs reached the race; with a restart before the read, all do. |
+| Let the copy and its original both collect | Each uses the newest expired mark, which was nearly always the original's. One of 100 seeds failed, and after an unrelated change none. The original now loses the store once it has written its token. |
 
 ## Drains
 
@@ -143,6 +176,20 @@ so these times neither confirm nor refute it. The p99.9 with rebuilds was higher
 
 With a steady phase of 54 s, a GB of uploaded segments took 115 writes and 278 reads, and 1.00 GB each way. That run, with 100 MB, drained 53 MB in 0.62 s. The phases of 6 s were too short for these figures:
 three finished no upload, and the others gave 113 to 234 writes, 234 to 797 reads and up to 2.0 GB, probably from periodic checks and unfinished uploads.
+
+### On a quiet machine, at f35b23be
+
+`TMPDIR=/dev/shm bench/remote/run.sh`: eight nodes and SeaweedFS on 32 otherwise idle cores, **with all files in memory**, one run.
+
+| Mode, preload | Copied, MB | Median drain, s | Slowest refill, s | Steady p50; p99.9, ms | p99.9 with rebuilds, ms | Writes; reads per GB | GB sent; received per GB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Local, 150 MB | 314 | 1.18 | 0.97 | 2.05; 8.3 | 13.1 | | |
+| Local, 1,500 MB | 2,059 | 2.40 | 1.97 | 1.54; 6.3 | 10.4 | | |
+| Remote, 150 MB | 104 | 0.52 | 1.36 | 1.53; 5.7 | 9.5 | 132; 264 | 1.15; 1.14 |
+| Remote, 1,500 MB | 125 | 0.53 | 1.38 | 1.46; 4.8 | 8.1 | 112; 224 | 1.00; 1.00 |
+
+Ten times the bytes changed the drain by under 1%, the refill by 1%, and the copied bytes by 20%. Uploads did not raise the p99.9: it was 0.68 and 0.75 times that without, which is within the noise of one run.
+So the work of an upload in the processor does not show. The factor of 1.3 above was measured on one disk for all nodes, before the unlinks were deferred.
 
 ## Uploads that keep up
 
@@ -244,4 +291,21 @@ Misses had reserved the whole cache while only 32 MiB could load, and so evicted
 | 100, 600 kB | 264 | 421 | 63% | 1.00 | 3.0 |
 | 400, 100 kB | 243 | 455 | 53% | 1.18 | 3.6 |
 
-One partition meets the aim of 100 MB/s. **Many partitions miss that of 80%.** With 400, some bytes are still loaded twice at this delay. A quiet machine is not measured.
+With 400 partitions, some bytes are still loaded twice at this delay.
+
+### On a quiet machine, at f35b23be
+
+The ratios above measured a lack of cores. A profile of such a run on four cores had 4,600 samples in the node, and 31,000 in the store, the proxy and the consumers, including the upload. The store alone needs neither a node nor consumers.
+The same code on 32 idle cores, with files in memory and 30 ms per request, in one run of two replays per row:
+
+| Partitions, batch | MB/s | Store alone, MB/s | Ratio | GETs per GB | Node's CPU, s per GB |
+| --- | --- | --- | --- | --- | --- |
+| 1, 1 MB | 249 | 843 | | 1,004 | 2.9 |
+| 16, 600 kB | 836 | 865 | 97% | 1,050 | 2.8 |
+| 100, 600 kB | 795 | 857 | 93% | 1,653 | 3.6 |
+| 400, 100 kB | 760 | 747 | 102% | 1,612 | 3.7 |
+
+**Both aims are met**: 100 MB/s for one partition, and 80% for many. The store's rate is that of 32 requests of 1 MiB at a time, which is also the node's limit.
+
+The profile also showed that the event loop cleared each chunk's buffer, up to 8 MiB in one task. The thread of the request now does. That took the loop's share from 0.17 to 0.005 s per GB, in one profile each.
+Its effect on appends beside a replay is not measured.
