@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/churnlog/churnlog/internal/platform/wakeup"
+	"github.com/churnlog/churnlog/internal/testing/poll"
 )
 
 // The nodes reach the store through the symbolic link storeLinkName, which faults redirect.
@@ -49,7 +50,9 @@ func (i *injection) replaceStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(i.redirectStore(ctx, filepath.Base(directory)), os.RemoveAll(directory))
+	err = i.redirectStore(ctx, filepath.Base(directory))
+	// A write that has already resolved the link can add an entry during the deletion.
+	return errors.Join(err, poll.WaitUntil(ctx, func() error { return os.RemoveAll(directory) }))
 }
 
 // damageObjects flips a bit in some objects, and restores them as an operator would.
