@@ -32,6 +32,7 @@ type operator struct {
 	openAlterations map[identity.Token][]*controller.AlterTopic
 
 	request      *controller.Request
+	abandonment  *abandonment
 	attemptCount int
 	server       *process // of the attempt in flight
 }

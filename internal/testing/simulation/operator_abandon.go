@@ -15,20 +15,29 @@ var (
 	countSettingsChange   = newCounter("checked.topic_settings_change")
 )
 
+// abandonment is shared by all attempts of a request, because the timer of one may fire during a later one.
+type abandonment struct {
+	request    *controller.Request
+	hasGivenUp bool
+}
+
 // scheduleAbandonment may give up on the current request during an attempt, after which the
 // operator makes further ones. It spares requests that create groups, which injectCopy must know of.
 func (o *operator) scheduleAbandonment() (isAbandoned func() bool) {
-	request, hasGivenUp := o.request, false
+	if o.abandonment == nil || o.abandonment.request != o.request {
+		o.abandonment = &abandonment{request: o.request}
+	}
+	request, state := o.request, o.abandonment
 	changesTopic := request.AlterTopic != nil || request.DeleteTopic != nil
 	if o.isInjectingFaults && changesTopic && !createsGroups(*request) && drawBool(o.random, abandonProbability) {
 		o.simulator.Schedule(drawDuration(o.random, chooseOne(o.random, 5*time.Millisecond, 200*time.Millisecond)), func() {
 			if o.request == request {
 				o.addCount(countAbandonedRequest)
-				hasGivenUp, o.request, o.server, o.attemptCount = true, nil, nil, 0
+				state.hasGivenUp, o.request, o.server, o.attemptCount = true, nil, nil, 0
 			}
 		})
 	}
-	return func() bool { return hasGivenUp }
+	return func() bool { return state.hasGivenUp }
 }
 
 func changesTopicSettings(request *controller.Request) bool {
