@@ -157,14 +157,24 @@ The host withheld much CPU time during four more runs, which therefore say nothi
 | Chunks of 64 KiB | Rejected. They gain as much as the yield, and nothing on top of it. One chunk commits at a time, so they would limit a pass to 13 MB/s of output at a commit time of 5 ms. |
 | Encode a chunk off the loop | Chosen. A profile of the leader's loop had 0.14 ms per chunk, and now has none. |
 
+The final code, at aad6662e, and default Kafka each ran `bench/compaction/run.sh --baseline 8s` once on that disk, with 4 million keys:
+
+| System | p99 before / during / after | p99.9 | MB/s |
+| --- | --- | --- | --- |
+| churnlog | 5.9 (disturbed) / 4.4 / 2.9 | 11.4 (disturbed) / 5.7 / 4.0 | 60 |
+| Kafka | | 19.8 / 41.5 / 9.1 | 84 |
+
 ### What stands in the way
 
-**The aim of 1.25 is missed.** With the yield, the p99.9 is 1.7 times that without a pass on the disk, and 2.1 times on tmpfs, where the p99 is 1.26 times. Kafka's ratios are 1.55 and 1.7, of a tail that is 6 and 28 times as high.
+**The aim of 1.25 is missed.** With the yield, the p99.9 is 1.7 times that before a pass on the disk (1.4 times that after it in the last run), and 2.1 times on tmpfs, where the p99 is 1.26 times. Kafka's ratios are 1.55 and 1.7, of a tail that is 6 and 28 times as high.
 
 A quarter of this tail is 0.8 ms, and any wait that hits one append in a thousand counts in full. The slowest 1% still spend 1.7 ms in the WAL sync, against 0.37 on tmpfs. The one disk takes each chunk six times,
 in three WALs and three segments, and serves one request at a time. Removing the WAL's half needs the file copy that the first decision rejects. One disk per node is not measured.
 
-**The cleaning rate of such small tables is also below Kafka's**: 52 to 65 MB/s against 84 to 101. A pass of 3.5 s there includes the wait for its start, and about 1.7 s in which its rate limit rises from 16 MiB/s.
+**The cleaning rate is also missed**: 52 to 65 MB/s against Kafka's 84 to 101. The runs with the yield were 16 and 21% slower than those without, which the noise may or may not explain.
+A pass over a small table includes the wait for its start, and by calculation 1.7 s in which its rate limit rises from 16 MiB/s. The guess was that a large table would therefore be faster, and it was not.
+4 million keys exceed the map's 3.1 million, so that pass spills, and moves 4.3 times the log instead of 2. One thread reads, parses and hashes, at 8 s of CPU time per GB in a profile without a spill, of which parsing and lookups are 70%.
+It also waits for each chunk's commit. Those shares were not measured on the quiet machine. A faster pass would also put more on the disk that sets the tail.
 
 ## What the checks found
 

@@ -128,7 +128,7 @@ Without a mutation, the 204 such seeds among 1 to 700 pass. The new checks found
 | First attempt | Why it failed |
 | --- | --- |
 | Repeat the check of the synced files after each unlink | An unlink is not synced, so the synced view still had the file. It found the early unlink only in seed 59. |
-| Wait until the reader's descriptor is closed | The scrub reopens it. 2 of 11 runs reached the race; with a restart before the read, all do. |
+| Wait until the reader's descriptor is closed | It mostly stayed open, probably for the scrub. 2 of 11 runs reached the race; with a restart before the read, all do. |
 | Let the copy and its original both collect | Each uses the newest expired mark, which was nearly always the original's. One of 100 seeds failed, and after an unrelated change none. The original now loses the store once it has written its token. |
 
 ## Drains
@@ -189,7 +189,7 @@ three finished no upload, and the others gave 113 to 234 writes, 234 to 797 read
 | Remote, 1,500 MB | 125 | 0.53 | 1.38 | 1.46; 4.8 | 8.1 | 112; 224 | 1.00; 1.00 |
 
 Ten times the bytes changed the drain by under 1%, the refill by 1%, and the copied bytes by 20%. Uploads did not raise the p99.9: it was 0.68 and 0.75 times that without, which is within the noise of one run.
-So the work of an upload in the processor does not show. The factor of 1.3 above was measured on one disk for all nodes, before the unlinks were deferred.
+So the work of an upload in the processor does not show. The factor of 1.3 above was measured on one disk for all nodes, before the unlinks were deferred. That run has not been repeated on a disk.
 
 ## Uploads that keep up
 

@@ -77,6 +77,9 @@ Each cell has p50 / p99 in ms, and the number of transactions. The samples are s
 | Current | 2 | 8.9 / 12.4 (309) | 144 / 167 (40) | 107 / 142 (50) |
 | Current | 3 | 9.0 / 19.0 (300) | 148 / 162 (39) | 126 / 152 (46) |
 
+One more round of the older protocol ran at aad6662e, with `--duration 10s --jvm-warm-up 12s` and a busy host. churnlog took about 21.5 / 30.0 ms (311), durable Kafka 90.3 / 140 (99) and default Kafka 35.3 / 59.1 (213).
+That is 24 and 21% of durable Kafka's times, and 61 and 51% of default Kafka's, so the target still holds.
+
 ## Other measurements
 
 All are from one busy machine.
