@@ -129,7 +129,7 @@ Two runs saved a heap profile with every sample, at one allocation per 2 kB and 
 | A `sync.Pool` has a cache per processor, so heartbeats kept a TLS buffer of 264 kB in each one that had handled any. The least of six readings still had 9 to 15 on five nodes, a range of 5% of the heap. That run had four processors, and the failed one had eight. | One buffer is outside the pool, and serves whenever no other is in use. Eleven samples of a nearly idle cluster then stayed within 2.7%, including the growth of its history. |
 | A Raft log that never becomes empty kept the arrays of its largest burst. | A compaction replaces an array that is eight times too large. |
 
-With both fixes and eight processors, the full run passes with its limits unchanged. Their separate effects on it were not measured.
+With both fixes and eight processors on those four cores, the full run passes with its limits unchanged. Their separate effects on it were not measured.
 
 | Events | 100 | 1,090 | 2,080 | 3,070 | 4,060 | 5,050 | 6,040 | 7,030 | 8,020 | 9,010 | 10,000 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -147,6 +147,18 @@ That is 6.2% at the end, and 8.1% at most. The larger pages of the finer profile
 | Latency histograms and stage totals | 0.2 MB | Their buckets |
 
 The profile resolves about 50 kB per site, which is one byte per node and event. A slower leak is not excluded. Resident memory grew by 17%.
+
+## On 32 cores
+
+At 00ab8ab1, with default settings on all 32 cores and a load average of 110 to 190, the full run **fails** with 14.1%. All other limits hold. It saved no profiles.
+
+| Events | 100 | 1,090 | 2,080 | 3,070 | 4,060 | 5,050 | 6,040 | 7,030 | 8,020 | 9,010 | 10,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Heap, MB | 30.71 | 32.94 | 33.09 | 34.59 | 33.55 | 34.41 | 33.15 | 33.85 | 33.92 | 35.07 | 35.05 |
+
+A profiled run of that code, with the loops and buffers of 32 cores but confined to four, grew by 5.1% in 2,500 events, at the same sites as above. So the sizes that follow the cores do not explain it alone.
+The samples rise and fall by 1 to 1.5 MB, or four to six TLS buffers. With real parallelism, connections are more often active at once and take further buffers from the `sync.Pool`. That is a guess, and a leak is not excluded.
+The next steps are a profiled run on free cores, and a small buffer for connections with little traffic.
 
 ## Details: Bloat
 

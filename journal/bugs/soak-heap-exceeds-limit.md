@@ -1,4 +1,4 @@
-# The soak test exceeded its heap limit (open with many processors)
+# The soak test exceeded its heap limit (open)
 
 **Found by.** The project's soak test, run by an independent tester (a model).
 
@@ -21,9 +21,9 @@ The history holds its older points as varints. A link with few messages has an o
 
 The second run was stopped for lack of time. A full run at 2ecc6d4 passed, with 6.6% after 10,000 events.
 
-With every feature in use, a run failed with 11.6%. After [two more fixes](../bloat.md#the-heap-with-every-feature-profiled), one passed with 6.2%.
+With every feature in use, a run failed with 11.6%. After [two more fixes](../bloat.md#the-heap-with-every-feature-profiled), one on four cores passed with 6.2%.
 
-**Still open.** A `GOMAXPROCS` far above 8 exceeds the limit. After 3,200 admin connections, the heap of one node had grown by 18 to 20% with
+**Still open.** At 00ab8ab1, with default settings on 32 cores, the heap grew by 14.1%. [Its cause](../bloat.md#on-32-cores) is not established. A `GOMAXPROCS` far above 8 exceeds the limit. After 3,200 admin connections, the heap of one node had grown by 18 to 20% with
 64 processors, and by 4.5 to 4.8% with 8, in 3 runs each. `net/http` starts goroutines for every request, so a pool of the node's own would not
 keep the runtime's caches empty. Filling them at the start would only raise the baseline.
 
