@@ -80,7 +80,7 @@ Three independent testers (models) reviewed the tests that the fixes up to 9eeaf
 | Two recovery tests avoid or expect an uncommitted tail. | Justified. One cannot tell the cut from a reset to 0, which the tests of the tail can. |
 | `Close` of a read queue no longer waits for a hung read. | Deliberate, and as exact. |
 
-## The audit's own checks, and all changes after e9cba185
+## The audit's own checks, and all changes from e9cba185 to c4f56aea
 
 By a reviewer (a model) who wrote none of these, from every hunk that removes a line of a test, a harness, the model or the CI scripts.
 The auditor (a model) reviewed that reviewer's own changes, which [Intermittent test failures](intermittent-failures.md) lists, and found them as strict.
@@ -90,12 +90,15 @@ The auditor (a model) reviewed that reviewer's own changes, which [Intermittent 
 | 70edb861 | The audit tolerates a reordering by librdkafka without idempotence. | **Looser, and too wide.** The original was wrong for a send that crosses the disconnect, which the manual of 00061e2 already excluded. But the exemption covered the whole round, including the drain, in which this client's order had been [a bug](bugs/drain-reorders-librdkafka-2-14.md). |
 | c46dfd7c | The exemption needs a send that overlaps the exit. | Restores the drain. The count at an exit still has no limit. |
 | f05be761 | A second such producer refreshes its metadata, and its order is not checked. | Accepted. It is a new workload for [a known issue](bugs/unsequenced-batch-overtakes-retry.md), and the first producer is checked as before. |
+| 2e8d857a | That producer refreshes only once the upgrade is finalized. | The original required a fix of the previous release. Until then the producer's order is checked. |
 | b7af81ec | A redirection to a follower may have offsets of -1. | The original was wrong: it read "unknown" as an offset. Any other value is still checked. |
 | e313eb43 | A quota's burst is 1 s, not 11 s. | Stricter. The libraries' quota doubled, but the burst is checked with another user's, which is unchanged. |
 | 8579a840 | The final scans have their own timeout. | Looser in time only: two phases had shared one timeout. A reader that stalls is still a violation. |
 | e6013e36 | `TestRetentionWithinTheActiveSegmentFreesFullDisks` frees the disks before its drain, if rebalancing is on. | Looser, and the original was wrong: it required a copy to a full node, and failed 23 of 60 seeds. Without rebalancing the disks stay full. |
 | e41af18c | The test of retained input also writes. | It had found a real stall, which is fixed in the product. The interface now requires those writes. |
 | f88cb05b | The tests of the single-loop policy are deleted. | With the policy. |
-| 134fa7a5, c127ebf4 | The simulator's checks of remote storage | Stricter. The deletion check omits only the objects of a fork, which that check had never seen. |
+| 4c18a77e | All attempts of a simulated request share its abandonment. | The original was wrong: a late answer to an abandoned request closed the next one. No assertion changed. |
+| 4b291219 | The fault harness repeats the deletion of a wrong store. | As strict. It changes only the clean-up. |
+| 134fa7a5, c127ebf4, 090523e1 | The simulator's checks of remote storage | Stricter. The deletion check omits only the objects of a fork, which that check had never seen. |
 | b24bc491 | The S3 tests start after two successful writes. | As strict. It changes only the set-up. |
 | All others | Renamed pages and fields, added cases, and mocks without curl | As strict. |
