@@ -173,6 +173,7 @@ the rules and thresholds that [the manual](../docs/README.md) summarizes. [bugs/
 - [What the sweeps found after copies, clocks and node health](sweeps-with-copies-and-sick-nodes.md)
 - [Independent check of the promises](independent-check.md)
 - [An audit that can be repeated](audit.md)
+- [The long checks of cluster version 4](checks-of-version-4.md)
 - [Fault checks after the event loop, admission and one-copy rebuilds](checks-after-the-speed-work.md)
 - [Checks after the bug fixes](checks-after-the-bug-fixes.md)
 - [Review of changed and narrowed checks](review-of-changed-checks.md)

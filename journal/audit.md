@@ -84,9 +84,10 @@ of which it aborts a quarter, and reads their output while they run and once mor
 | Each of 10 corruptions of a history | Exactly the expected kinds, in `TestCheckReportsEachCorruptionOfAnApplicationsOutput` |
 | A Fetch lists no aborted transaction | 410 `aborted-read`, 186 `pipeline-duplicate`, 20 `unknown-record` |
 | A commit drops its consumer offsets | 12,914 `pipeline-duplicate`, 1,114 `unknown-record` |
+| ListTransactions ignores ACLs, and quiet tenants get 8 KiB/s of an overloaded node | 15 `allowed-without-grant`, 27 `throttled-quiet-user`, and a limit that did not end |
 | A Metadata response for all topics omits a drained node, as before 0e53e12b | 1,173 `duplicate`. A first attempt passed, because the producer paused while it listed the topics. |
 
-Streams shows a duplicate as `unknown-record`, because its state then has the value twice. The checks of isolation and `throttled-quiet-user` have met no defect.
+Streams shows a duplicate as `unknown-record`, because its state then has the value twice.
 
 On a secured cluster each application has a restricted user, and sends 18 kinds of requests for the resources of the others. In an overload, the first user appends 64 KiB records through twelve producers and reads them through four consumers,
 until every application has copied 20 further inputs. So starvation is a timeout, and no latency is asserted. The nodes had a limit in about a fifth of the samples, and only that user waited.
@@ -97,9 +98,25 @@ until every application has copied 20 further inputs. So starvation is a timeout
 | 5007 | 7867a572 | [Flink's sink stalled](bugs/flink-stalls-after-commit-timeout.md) after an outage of 96 s, which is a defect of that client. |
 | 5010 | e5f09a5f | librdkafka without idempotence reordered 26 records outside exits, [at its metadata refreshes](bugs/unsequenced-batch-overtakes-retry.md). That producer now has a twin which does not refresh, and whose order is checked. |
 | 5011 | e41af18c | Passed: 12 planned changes beside both producers. |
+| 5014 | fcbedb78 | Passed: 10 rounds with every feature except the overload. |
+| 5015 | fcbedb78 | During an upgrade, the producer that lists topics stored 140 records twice while nodes of 00061e2 ran, which have [that bug](bugs/omitted-broker-repeats-batches.md). It now lists them only after `finalize`. |
 | 5001, 5002, 5003, 5012 | | Not counted. The first was ended early, and two had mistakes in a driver. In 5012, and probably in 5007, the mount namespaces of another program kept the volumes busy after a power loss. |
 
+## Runs on 00ab8ab1
+
+Each application had no duplicate and no loss. [The other long checks](checks-of-version-4.md) ran beside these.
+
+| Seed | Rounds | Features | Acknowledged appends | Result |
+| --- | --- | --- | --- | --- |
+| 6001 | 14 | Several loops, transactions, ACLs, quotas, passwords, zones, KIP-848, all seven applications, 7 overloads | 1,102,000 | Passed. Each application was killed 5 times and paused 7 times. Nodes had a limit in 104 of 487 samples, and only the flooding user waited. |
+| 6002 | 12 | The same without overloads and with three applications, and with wrong clocks, full disks and 4 forks | 821,000 | Passed. It drew no power loss. |
+| 6005 | 8 | As 6001 without overloads and with six applications. Only rebuilds, drains, power losses, pauses, cut links and bursts | 743,000 | Passed, with 4 power losses, of which one hit at least four nodes, and 3 pauses |
+| 6003 | 7 | Upgrade, rollback and `finalize` on 7 nodes under all faults, then the features of version 4 except KIP-848 | 687,000 | Passed |
+| 6004 | 7 | The same upgrade on 5 nodes with only planned changes, beside librdkafka without idempotence | 282,000 | Passed |
+
 ## Reproductions of earlier bugs
+
+At 00ab8ab1, the same 131 held. One more script needed the new name of a runbook page, and one that expected cluster version 2 after `finalize` now expects 4, without which it cannot fail.
 
 At 2fe0ec18, 131 of 136 held, with the adaptations below. Three show known issues, and two cannot set up their bug.
 
