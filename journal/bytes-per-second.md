@@ -43,6 +43,14 @@ On the disk, which limits the rate, three alternating runs gave 392, 376 and 320
 
 CRC-32 with AVX-512 runs at 31 GB/s here against 22 for CRC-32C, so it would save under 1% in the one checksum that is not stored.
 
+## What stands in the way
+
+The WAL's change has not been timed on a quiet machine, so 2,720 MB/s is not shown. `bench/node/targets.sh` measures it. The aim needs nine tenths of what the cores allow, and the kernel's three copies and its
+page allocation are a third of the CPU time.
+
+One leader at a round trip of 30 ms took 263 and 296 MB/s on the shared machine, where all processes had 8 contended cores. At 150 ms it took 158 MB/s with a median of 189 ms, so about 30 MB were in flight. That window
+would allow over 800 MB/s at 30 ms, and the earlier quiet runs had 440 to 600. A real link also needs a larger `net.ipv4.tcp_wmem`.
+
 ## Other paths
 
 Three nodes on tmpfs shared 8 cores with the client, at a load average of 60 to 100. One run each, unless a cell has several.

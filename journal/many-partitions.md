@@ -102,7 +102,7 @@ an experimental policy for the I/O loops. So the table does not show the gain of
 | CPU seconds of a node, with 400; with 10,000 | 24; 103 to 107 | 31 to 33; 103 to 107 |
 
 The aim holds in two runs, and is missed narrowly in one. Both p99s include the clients' linger of 10 ms, which lowers the ratio, and the measured times are 15 and 45 s.
-The slow seconds come in runs of 3 to 11, which a pass in every second cannot explain. Checkpoints, the shared disk and [the collapse of the heap](huge-pages.md#the-stalls-measured) have that pattern. Which of them it is was not traced.
+The slow seconds come in runs of 3 to 11, which a pass in every second cannot explain. Checkpoints, the shared disk and [the collapse of the heap](huge-pages.md#the-stalls-measured) could. The cause was not traced.
 
 | Tried, on the shared machine | Samples in two runs each |
 | --- | --- |

@@ -37,8 +37,8 @@ With 16 batches per commit, in one short run, the four took 64, 56, 65 and 45 MB
 
 ## Choice
 
-**Not built.** With 96 partitions a commit touches about 68 files, and each needs its own sync. The form that fits the segments, buffered writes, then gains far less than 48%,
-and small commits become slower. Direct writes need whole pages, and [must not mix](page-cache.md) with the buffered ones of appends and repairs.
+**Not built.** With 96 partitions a commit touches about 68 files, and each needs its own sync. Buffered writes, the form that fits the segments, then gained 15%, or 7 to 82% in two phases,
+and small commits became slower. Those runs are noisy, and do not exclude that the second form would reach Kafka. The risk decided. Direct writes need whole pages, and [must not mix](page-cache.md) with the buffered ones of appends and repairs.
 
 The first hope was that it would also shorten the tail under churn. It cannot: the main job's batches have a few records, and would never be staged. The design pays
 only for a few partitions that saturate a disk, and for those it turns a segment from a copy of the WAL's data into the only one.
