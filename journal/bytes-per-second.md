@@ -43,6 +43,19 @@ On the disk, which limits the rate, three alternating runs gave 392, 376 and 320
 
 CRC-32 with AVX-512 runs at 31 GB/s here against 22 for CRC-32C, so it would save under 1% in the one checksum that is not stored.
 
+## On a dedicated machine
+
+One node on 8 cores and a tmpfs, in three alternating runs of 2 s. All changes between the commits are measured together.
+
+| | e9cba185 | 00ab8ab1 |
+| --- | --- | --- |
+| One-record requests, thousands per second | 207; 270; 293 | 253; 280; 269 |
+| One-record batches, thousands per second | 594; 805; 813 | 825; 769; 773 |
+| MB/s in batches of 64 KiB | 1,444; 2,335; 2,340 | 1,783; 2,443; 2,675 |
+
+The bytes rose in every pair, by 5 to 23%. Three runs of `bench/node/targets.sh` at aad6662e met a busy host, for which the cores waited 242 s in 245 s. One node then took only 97,000 to 144,000 requests/s
+and 1,138 to 2,336 MB/s. Three took 403 to 1,112 MB/s on the tmpfs and 258 to 283 on the disk, and one leader at a round trip of 30 ms took 442, 481 and 624.
+
 ## What stands in the way
 
 The WAL's change has not been timed on a quiet machine, so 2,720 MB/s is not shown. `bench/node/targets.sh` measures it. The aim needs nine tenths of what the cores allow, and the kernel's three copies and its

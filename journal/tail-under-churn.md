@@ -141,7 +141,7 @@ this host was quiet. The slowest 120 appends lie within 12 ms of each other, whi
 - A node of this setup cycles through its WAL budget in about 30 s, which is also the period of [the disk's slow episodes](disk-scheduling.md#the-disk-slows-down-every-30-s). Those were put down to the host. Neither a run with another budget
   nor postponing checkpoints under congestion had been tried. [A later trace](writeback-bursts.md) cleared the checkpoints.
 
-## Three sets of runs
+## Sets of runs
 
 The same command, three alternating runs per set. Each cell has the append p99.9 in ms.
 
@@ -150,6 +150,10 @@ The same command, three alternating runs per set. Each cell has the append p99.9
 | 56f9f12 | 52; 48; 57 | 50; 206; 139 | 00061e2 | 83; 75; 148 | 220; 845; 485 |
 | 18a2c1e | 86; 71; 90 | 326; 193; 257 | abf7381, which has the code of 56f9f12 | 38; 42; 513 | 728; 697; 128 |
 | a604340 | 48; 279; 66 | 2,152; 93; 427 | 00061e2 | 75; 4,620; 41 | 265; 532; 4,633 |
+| 00ab8ab | 2,462; 417; 78 | 3,912; 145; 188 | 00061e2 | 1,692; 1,903; 51 | 2,935; 4,665; 615 |
 
-In the last set both versions had delays of 3 to 5 s, once without churn. That suggests the virtual disk, but those runs recorded no stages. Equal code differs more between sets than the versions do within one,
-so this setup shows neither a gain nor a regression of the tail since 56f9f12. The median under churn is half that of 00061e2 in every pair of the last set.
+In the third set both versions had delays of 3 to 5 s, once without churn. That suggests the virtual disk, but those runs recorded no stages. Equal code differs more between sets than the versions do within one,
+so this setup shows neither a gain nor a regression of the tail since 56f9f12. The median under churn is half that of 00061e2 in every pair of the third set.
+
+In the fourth set, the cores of the first three runs waited 111, 129 and 36 s for their host, and those runs had delays of seconds in both phases. The other three waited under 5 s.
+The steady 417 ms of 00ab8ab came in one of those, so [the fix of writeback bursts](writeback-bursts.md) did not remove every steady peak. Its steady p99.9 was above that of 00061e2 in two of three pairs.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On one machine, the append p99.9 [ranged from 19 to 4,620 ms without churn](tail-under-churn.md#three-sets-of-runs), and no run had recorded what the disk did. My guess was that all nodes checkpoint together,
+On one machine, the append p99.9 [ranged from 19 to 4,620 ms without churn](tail-under-churn.md#sets-of-runs), and no run had recorded what the disk did. My guess was that all nodes checkpoint together,
 because a node cycles through its WAL budget in about 30 s.
 
 ## Method
